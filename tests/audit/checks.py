@@ -20,6 +20,7 @@ STAMP_LAG_S = 0.5
 KILLED_STATUS = 128 + 9
 UNFINALIZED_STATUS = 1
 BLAMED = re.compile(r"(?:shoal:|failed later; first,) rank (\d+) on \S+ (?:exited with|was killed)")
+NO_QUORUM = "too few nodes answered for a quorum"
 REPAIRED_FRAMES = 5
 # "A pause of a second or two only delays the answer."
 HARMLESS_PAUSE_S = 2
@@ -437,10 +438,13 @@ def failed_ranks_stay_out(history):
     for process in history.restarted:
         if process.events["joined"]:
             yield f"process {process.number} was restarted and got through MPI_Init"
-    for process in history.processes.values():
-        out_s = min((c.exit_s for c in process.calls.values() if c.call == "shrink" and c.error), default=float("inf"))
-        for call in successes(process.calls.values()):
-            if call.entry_s >= out_s:
+    refused = [c for p in history.processes.values() for c in p.calls.values() if c.call == "shrink" and c.error]
+    minority = {shrink.process for shrink in refused if NO_QUORUM in shrink.text}
+    for shrink in refused:
+        for call in successes(history.processes[shrink.process].calls.values()):
+            # A rank without a quorum cannot know its fate, so groups that lie wholly on its side may carry on.
+            is_aside = NO_QUORUM in shrink.text and set(history.groups[call.group].members.values()) <= minority
+            if call.entry_s >= shrink.exit_s and not (is_aside and call.group != shrink.group):
                 yield f"success after being left out: {call}"
 
 
@@ -493,6 +497,14 @@ def due_status(history):
     return KILLED_STATUS if members and members <= history.hit("kill") and not is_rebuilt else 0
 
 
+def status_of_the_reachable(history: History) -> int:
+    """Word that the job has recovered cannot reach a machine that is still cut off, so that keeps its own ranks' status."""
+    cut = {victim for fault in history.faults if fault.kind == "cut" and fault.until_s == math.inf for victim in fault.victims}
+    unaware = {p.node for p in history.processes.values() if p.number in cut and any(end["error"] for end in p.events["end"])}
+    statuses = history.ending.get("host_statuses", {"": history.ending["status"]})
+    return next((it for host, it in statuses.items() if it and not (host in unaware and it == UNFINALIZED_STATUS)), 0)
+
+
 def job_ends(history):
     ending = history.ending
     if ending["hung"]:
@@ -504,7 +516,7 @@ def job_ends(history):
             yield f"status {ending['status']} under the default handler, with: {history.output[-500:]}"
         if history.faults and ending["at_s"] - history.faults[0].at_s > ERROR_LIMIT_S:
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
-    elif ending["status"] != due_status(history) and "trap" not in history.scenario.settings:
+    elif due_status(history) not in (ending["status"], status_of_the_reachable(history)) and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     elif history.hit("exit"):
         # Neither status 0 nor 1 says which process exited, so the launcher's lines must.

@@ -92,6 +92,9 @@ def run(scenario, commands, directory, output, limit_s, network=None):
             ending["restarted_status"] = status_of(launch(commands[scenario.lost_machine]), deadline_s)
             ending["restarted_s"] = time.monotonic() - lost_s
     statuses = [status_of(launcher, deadline_s) for launcher in launchers]
+    if network:
+        hosts = (f"host{host}" for host in range(len(commands)) if host not in network.unplugged)
+        ending["host_statuses"] = dict(zip(hosts, statuses, strict=False))
     if scenario.emptied_machine is not None:
         ending["emptied_status"] = statuses.pop(scenario.emptied_machine)
     return ending | {"status": None if None in statuses else next(filter(None, statuses), 0)}

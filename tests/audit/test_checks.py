@@ -207,6 +207,10 @@ class DoctoredRecords(Doctored):
         self.call("shrink").error = 101
         self.objects(checks.failed_ranks_stay_out)
 
+    def test_a_rank_that_goes_on_with_the_others_after_it_had_no_quorum(self) -> None:
+        vars(self.call("shrink")).update(error=16, text=checks.NO_QUORUM)
+        self.objects(checks.failed_ranks_stay_out)
+
     def test_a_hang(self):
         self.history.ending["hung"] = True
         self.objects(checks.job_ends)

@@ -42,6 +42,17 @@ class FallingBack(JobTest):
         self.assert_transposes_hardly_stall(range(4))
         self.assertEqual(self.news(), ["now goes by TCP"])
 
+    def test_a_link_that_is_slow_for_a_while_costs_no_error_and_no_device(self) -> None:
+        def fault(network: rig.Network) -> None:
+            time.sleep(1)
+            network.throttle(0, "1mbit")
+            time.sleep(30)
+            network.heal()
+
+        self.run_job(2, 4, "transposes-until-go", fault, on("net;ofi_rxm"), limit_s=120)
+        self.assertEqual([event.text for event in self.events("outcome")], [""] * 8)
+        self.assertNotIn("has lost RDMA", self.outcome.output)
+
 
 class Failing(JobTest):
     def assert_survivors_go_on(self, provider: str, fault: Callable[[rig.Network], None]) -> None:

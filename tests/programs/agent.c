@@ -122,6 +122,16 @@ static void a_respawned_process_relays(void) {
     go_on_in(pair);
 }
 
+/* The last rank is paused before the others send it their first messages. */
+static void first_messages_meet_a_pause(void) {
+    static char bytes[30000];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    sleep(rank == size - 1 ? 60 : 2);
+    alarm(25);
+    MPI_Send(bytes, sizeof bytes, MPI_CHAR, --size, 0, WORLD);
+    finalize_class = MPIX_ERR_PROC_FAILED;
+}
+
 static char *slow_page;
 
 static void be_busy(int signal) {
@@ -325,7 +335,7 @@ int main(int argc, char **argv) {
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),
                           CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked),
                           CASE(most_are_killed_in_a_cut), CASE(probes_find_a_silence),
-                          CASE(a_respawned_process_relays)};
+                          CASE(a_respawned_process_relays), CASE(first_messages_meet_a_pause)};
     if (argc > 1 && strcmp(argv[1], "udp_is_blocked") == 0)
         block_udp();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -177,10 +177,19 @@ static void connects_with_equal_limits(void) {
         }
 }
 
+/* This one is run with both limits at 48. */
+static void connects_with_few_files(void) {
+    meet_everybody();
+    int free_numbers = 0;
+    for (int number = 0; number < (int)limit().rlim_cur; number++)
+        free_numbers += fcntl(number, F_GETFD) < 0 || is_connection(number);
+    CHECK(free_numbers >= 6, "only %d numbers are left below %d", free_numbers, (int)limit().rlim_cur);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(reopens_just_before_a_send), CASE(closes_its_connections),
                           CASE(raises_its_limit_and_reopens), CASE(uses_up_its_descriptors),
                           CASE(opens_at_its_limit), CASE(forks), CASE(steps_with_equal_limits),
-                          CASE(connects_with_equal_limits)};
+                          CASE(connects_with_equal_limits), CASE(connects_with_few_files)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -94,6 +94,12 @@ fn equal_limits_make_room_for_every_connection_and_leave_the_program_the_rest() 
 }
 
 #[test]
+fn the_limit_is_not_lowered_onto_the_numbers_in_use() {
+    let job = Program::test("file_limit").job("connects_with_few_files").layout("20x1");
+    job.open_files(48).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+}
+
+#[test]
 fn equal_limits_make_room_for_the_datagram_sockets_and_a_program_may_still_take_their_numbers() {
     let job = Program::test("file_limit").job("steps_with_equal_limits").layout("2x1");
     job.limits("--nofile=8192:8192").run().assert_passed();

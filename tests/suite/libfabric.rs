@@ -57,6 +57,13 @@ fn survivors_of_a_killed_rank_go_on() {
 }
 
 #[test]
+fn finalize_does_not_wait_for_a_paused_rank_to_answer_an_offer() {
+    let job = Program::test("agent").job("first_messages_meet_a_pause").layout("2x4");
+    let run = job.env("SHOAL_TRANSPORT", "ofi:tcp").options("--fault pause:rank=7@500ms").run();
+    assert_eq!(run.stdout.matches("passed").count(), 7, "{run}");
+}
+
+#[test]
 fn late_transfers_leave_poisoned_buffers_alone() {
     for transport in TRANSPORTS {
         passes_without_tcp(fabric("poisoned_buffers 3", transport).layout("2,1"));

@@ -342,9 +342,9 @@ impl Directory {
         self.memory.word(self.size() * size_of::<Listing>() + index * size_of::<AtomicU64>())
     }
 
-    /// The word in which the processes of `node` note who has last answered their trials. A node limits no connects to
+    /// The word in which the processes of `node` note whom they have last reached. A node limits no connects to
     /// itself, so that word is free.
-    pub(crate) fn answerer_word(&self, node: usize) -> Option<&AtomicU64> {
+    pub(crate) fn reached_word(&self, node: usize) -> Option<&AtomicU64> {
         Some(self.connect_limits(self.residents(node).next()?)[0])
     }
 

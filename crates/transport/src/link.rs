@@ -185,6 +185,10 @@ pub trait Link {
     fn has_rdma(&self) -> bool {
         false
     }
+    /// Keeps a stream that has just opened on TCP.
+    fn decline_rdma(&mut self, _stream: &mut Self::Stream) {}
+    /// Says that a peer has failed, so that transfers with it may never end.
+    fn note_lost_peer(&mut self) {}
     /// Whether bulk data that it has taken may get no further unless it is polled.
     fn is_sending(&self) -> bool {
         false

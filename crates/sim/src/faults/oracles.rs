@@ -338,7 +338,10 @@ impl<'a> Judge<'a> {
     fn time_in_finalize(&self, wait: &Wait, ended_at: Duration, pace_in_weather: Option<&Pace>) -> Duration {
         let events = &self.ends_of_work_and_faults;
         let last = events[..events.partition_point(|&at| at <= ended_at)].last().copied();
-        let due = last.unwrap_or_default().max(wait.since);
+        // By its own clock, a process can enter after this one has seen that and left.
+        let begun = &self.history.waits[..self.history.waits_when_finalized[&wait.process]];
+        let entries = self.finalizing_waits.iter().filter_map(|&index| begun.get(index));
+        let due = entries.map(|it| it.since.min(ended_at)).chain(last).fold(wait.since, Duration::max);
         let Some(pace) = pace_in_weather else { return ended_at - due };
         pace.is_kept(self.history, wait, due..ended_at);
         Duration::ZERO
@@ -496,7 +499,7 @@ impl<'a> Judge<'a> {
             let stops_node = |incident: &&Incident| {
                 let mut residents =
                     (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
-                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_))
+                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_) | Fault::Kill(_))
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };

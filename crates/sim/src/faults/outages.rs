@@ -25,6 +25,7 @@ const STAGGER: Duration = Duration::from_secs(4);
 
 struct Plan {
     faults: Vec<(Fault, Range<Duration>)>,
+    racks: usize,
     killed: Option<Process>,
     habits: Habits,
 }
@@ -179,14 +180,34 @@ impl Plan {
         let killed = (racks > 3 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
         faults.extend(killed.map(|it| (Fault::Kill(vec![it]), calm_at.mul_f64(rng.f64())..Duration::MAX)));
         let nap = pick(rng, [Duration::ZERO, Duration::ZERO, SECOND, 3 * SECOND]);
-        Self { faults, killed, habits: Habits { repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND } }
+        Self {
+            faults,
+            racks,
+            killed,
+            habits: Habits { repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND },
+        }
+    }
+
+    /// Whether `process` was evicted, and ranks that withdrew had left another rack with a majority.
+    fn was_outvoted(&self, setup: &Setup, record: &Record, process: Process) -> bool {
+        let fate = |it: Process| record.outcasts.get(&it).map(|error| error.kind);
+        let (withdrawn, mut electors): (Vec<Process>, Vec<_>) =
+            record.workers.iter().partition(|&&it| fate(it) == Some(ErrorKind::NoMajority));
+        electors.retain(|&it| Some(it) != self.killed);
+        let rack_of = |it: Process| setup.nodes[it] as usize % self.racks;
+        let has_majority =
+            |rack| 2 * electors.iter().filter(|&&it| rack_of(it) == rack).count() > electors.len();
+        fate(process) == Some(ErrorKind::Evicted)
+            && !withdrawn.is_empty()
+            && (0..self.racks).any(|rack| rack != rack_of(process) && has_majority(rack))
     }
 
     /// `missed` counts the ranks that have said that they did not repeat an agree which succeeded.
     fn judge(&self, setup: &Setup, record: &Record, missed: usize) -> Tally {
         let Record { finishers, outcasts, .. } = record;
+        let outvoted = outcasts.keys().filter(|&&it| self.was_outvoted(setup, record, it)).count();
         assert!(
-            outcasts.len() == missed && !(self.habits.repeats_agree && missed > 0),
+            outcasts.len() == missed + outvoted && !(self.habits.repeats_agree && missed > 0),
             "an outage put out {outcasts:?}"
         );
         for process in (0..setup.nodes.len() - setup.spares).filter(|&it| Some(it) != self.killed) {

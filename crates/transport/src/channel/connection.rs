@@ -38,6 +38,10 @@ pub(super) struct Connection<S> {
     pub has_heard: bool,
     /// Whether its rate is limited, to make way for another.
     pub is_yielding: bool,
+    /// How much the peer's host had taken by the last receipt, if more was on its way.
+    in_flight_from: Option<u64>,
+    /// Whether the last two receipts have found the same bytes on their way.
+    pub is_unanswered: bool,
     is_initiator: bool,
     /// Until the other end has proved itself. No frame is written meanwhile.
     greeting: Option<Greeting>,
@@ -78,6 +82,8 @@ impl<S> Connection<S> {
             written_bytes: 0,
             has_heard: false,
             is_yielding: false,
+            in_flight_from: None,
+            is_unanswered: false,
             is_initiator: greeting.is_initiator,
             greeting: Some(greeting),
             pending,
@@ -106,6 +112,9 @@ impl<S> Connection<S> {
     /// pass for a pause. If the peer has just been paused, it will leave the hello of the next connection
     /// unread.
     pub fn observe(&mut self, receipt: Receipt) -> bool {
+        let from = (receipt.undelivered_bytes > 0 && receipt.zero_window_age.is_none())
+            .then(|| self.written_bytes.saturating_sub(receipt.undelivered_bytes as u64));
+        self.is_unanswered = std::mem::replace(&mut self.in_flight_from, from) == from && from.is_some();
         if self.path.is_relayed() {
             return self.flow.observe_relayed(
                 self.written_bytes,

@@ -45,6 +45,8 @@ struct Attempt<S> {
     started_at: Duration,
     /// When it began, or was last held.
     heard_at: Duration,
+    /// Whether a relay has left its hello unread for a while.
+    has_slow_relay: bool,
 }
 
 pub(super) struct Detours<S> {
@@ -102,12 +104,17 @@ impl<S> Detours<S> {
 }
 
 impl<S> Channel<S> {
-    fn want<L, C>(&self, cx: &Context<L, C>) -> Option<Want> {
+    fn want<L: Link, C>(&self, cx: &Context<L, C>) -> Option<Want> {
         let (open, watchdog) = (self.connection.as_ref(), &self.watchdog);
         if !self.is_stuck() {
-            let open = open.filter(|open| open.path != Path::Direct)?;
-            let delay = cx.advice(self.route.peer).get().return_delay();
-            return (cx.running >= open.tried_at + delay && self.idle < delay).then_some(Want::Return);
+            let (open, advice) = (open?, cx.advice(self.route.peer).get());
+            let is_due = match open.path {
+                // Where files are few, no connection stays on a detour for long enough to try the way back.
+                Path::Direct => advice.path.is_relayed() && open.has_heard && open.tried_at == open.opened_at,
+                _ => cx.running >= open.tried_at + advice.return_delay(),
+            };
+            let is_current = open.path != Path::Direct || open.advice_version == advice.version;
+            return (is_due && is_current && self.idle < advice.return_delay()).then_some(Want::Return);
         }
         if matches!(self.wait, Wait::Room | Wait::Forwarded { .. }) || cx.is_local(self.route.peer) {
             return None;
@@ -119,9 +126,16 @@ impl<S> Channel<S> {
         {
             return Some(Want::Advised);
         }
+        // No detour helps a peer that is only slow, and on crowded cores a relay is one more process to wait for.
+        if !advice.is_detour() && !watchdog.doubts_path() && open.is_none_or(|open| open.path == Path::Direct)
+        {
+            return None;
+        }
         let is_new =
             open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
         let delay = match () {
+            // Only TCP's flows can be seen to move on a full link, and make way for others.
+            () if cx.link.has_rdma() && !advice.is_detour() => HURRY_AFTER,
             // A detour would share the full port, and a relay's flows make no way for others. So it is a last resort.
             () if watchdog.is_starved() => LINK_TIMEOUT - HURRY_AFTER,
             // Flows need time to make way.
@@ -154,6 +168,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.review_attempts();
         let want = |it: &Channel<_>| Some((it.want(&self.cx)?, it.watchdog.searched_at, it.route));
         let mut wants: Vec<_> = self.channels.values().filter_map(|channel| want(channel)).collect();
+        for peer in self.peers_behind_busy_relays() {
+            self.excuse_wait_for_relay(peer, |_| true);
+            // More trials would only add to its work.
+            let node_of = |process| self.cx.directory.node_of(process);
+            wants.retain(|&(want, _, route)| want == Want::Return || node_of(route.peer) != node_of(peer));
+        }
         wants.sort_unstable();
         self.detours.should_skip = wants.len() > 1 && self.cx.running.as_millis() / TICK.as_millis() % 2 == 1;
         (self.detours.queue, self.detours.searches) = (wants.into_iter().map(|want| want.2).collect(), 1);
@@ -297,7 +317,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Ok((trial, stream)) => {
                 self.advance(
                     number,
-                    Attempt { stream, trial, route, path, started_at, heard_at: started_at },
+                    Attempt {
+                        stream,
+                        trial,
+                        route,
+                        path,
+                        started_at,
+                        heard_at: started_at,
+                        has_slow_relay: false,
+                    },
                 );
             }
             Err(error) if super::table::is_lack_of_files(&error) => {
@@ -330,29 +358,56 @@ impl<L: Link, C: Clock> Channels<L, C> {
         match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
             Ok(false) => _ = self.detours.attempts.insert(number, attempt),
             Ok(true) => self.take_path(attempt),
-            Err(_) => {
+            Err(_e) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
                 }
                 if let Some(route) = attempt.route.filter(|_| attempt.trial.has_found_no_room()) {
-                    self.await_room_at_relay(route.peer);
+                    self.excuse_wait_for_relay(route.peer, |_| true);
                 }
                 self.cx.link.close(attempt.stream, Ending::Abort);
             }
         }
     }
 
-    /// A relay reaches the node of `peer`, and is full. That speaks for all channels to that node, since only a few can ask at a time.
-    fn await_room_at_relay(&mut self, peer: Process) {
+    /// A peer for each node to which a trial waits for a slow relay, while that relay is seen to serve other channels.
+    fn peers_behind_busy_relays(&mut self) -> Vec<Process> {
+        let (cx, mut peers) = (&mut self.cx, BTreeMap::new());
+        for attempt in self.detours.attempts.values_mut().filter(|it| it.path.is_relayed()) {
+            attempt.has_slow_relay |= cx.running >= attempt.started_at + 2 * TICK
+                && attempt.trial.is_unanswered()
+                && cx.link.receipt(&mut attempt.stream).undelivered_bytes == 0;
+            let Some(Route { peer, .. }) = attempt.route.filter(|_| attempt.has_slow_relay) else { continue };
+            if attempt.path == cx.advice(peer).get().path && cx.reach().is_relayed(peer, cx.clock.now()) {
+                peers.insert(cx.directory.node_of(peer), peer);
+            }
+        }
+        peers.into_values().collect()
+    }
+
+    /// A relay reaches the node of `peer`. That speaks for the channels to that node which `wait` for their turn at it.
+    fn excuse_wait_for_relay(&mut self, peer: Process, wait: impl Fn(&Channel<L::Stream>) -> bool) {
         let node_of = |process| self.cx.directory.node_of(process);
-        for channel in self.channels.values_mut().filter(|it| node_of(it.route.peer) == node_of(peer)) {
+        for channel in
+            self.channels.values_mut().filter(|it| node_of(it.route.peer) == node_of(peer) && wait(it))
+        {
             channel.watchdog.await_turn();
         }
     }
 
     /// Moves a channel to a stream whose trial has passed, if it still has a reason to.
-    fn take_path(&mut self, Attempt { stream, route, path, started_at, .. }: Attempt<L::Stream>) {
+    fn take_path(&mut self, Attempt { mut stream, route, path, started_at, .. }: Attempt<L::Stream>) {
+        if let Some(Route { peer, .. }) = route.filter(|_| path == Path::Direct) {
+            let (round_trip, traffic) = (self.cx.link.average_round_trip(&mut stream), self.cx.traffic(peer));
+            let is_full =
+                traffic.is_queued(round_trip) || traffic.has_queue() && traffic.has_flow(self.cx.clock.now());
+            // RDMA shows no progress within a message, so on a link that is still full it would seem stuck again.
+            if is_full && self.cx.link.has_rdma() {
+                return self.cx.link.close(stream, Ending::Abort);
+            }
+            self.note_path(peer, path);
+        }
         let trial_time = self.cx.running - started_at;
         let is_wanted = |channel: &Channel<_>| match &channel.connection {
             Some(open) if path == Path::Direct => open.path != path,
@@ -387,6 +442,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Tells the node's other processes that `path` leads to `peer`. The lower of the two nodes tells the user too.
     pub(super) fn note_path(&mut self, peer: Process, path: Path) {
+        if path.is_relayed() {
+            // A channel that has no tunnel, and no trial of late, has been waiting behind the others.
+            let running = self.cx.running;
+            self.excuse_wait_for_relay(peer, |Channel { route, connection, watchdog, .. }| {
+                route.peer != peer
+                    && connection.as_ref().is_none_or(|open| !open.path.is_relayed())
+                    && running >= watchdog.searched_at + STANDBY_DELAY
+            });
+        }
         let (directory, ends) = (&self.cx.directory, [self.cx.me, peer]);
         if path != Path::Direct {
             self.detours.latest_path = Some(path);

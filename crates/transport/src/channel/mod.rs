@@ -415,6 +415,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.update(Route { peer, lane }, Channel::abandon);
         }
         self.close_tunnels(|process| process == peer);
+        self.cx.link.note_lost_peer();
     }
 
     /// Lets go of the buffers that are kept for reuse.

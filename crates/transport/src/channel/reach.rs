@@ -38,12 +38,20 @@ struct State {
     mtu_changes: u8,
 }
 
-impl State {
-    fn since_check(self, now: Duration) -> Duration {
-        // Another process may have read the clock later than this one.
-        let ms = (now.as_millis() as u32).wrapping_sub(self.checked_at_ms).cast_signed();
-        Duration::from_millis(ms.unsigned_abs().into())
-    }
+/// Whom the node has last reached. Nodes are counted from one, and zero is none.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Reached {
+    /// When data last came through a relay, and from which node.
+    relayed_at_ms: u32,
+    relayed_from: u16,
+    answerer: u16,
+}
+
+fn since(then_ms: u32, now: Duration) -> Duration {
+    // Another process may have read the clock later than this one.
+    let ms = (now.as_millis() as u32).wrapping_sub(then_ms).cast_signed();
+    Duration::from_millis(ms.unsigned_abs().into())
 }
 
 impl<'a> Reach<'a> {
@@ -56,7 +64,7 @@ impl<'a> Reach<'a> {
     /// Whether the node's checks keep failing. It is false if nobody goes on making them.
     pub fn is_cut_off(&self, now: Duration) -> bool {
         let state = self.get();
-        state.open_checks >= CUT_OFF_CHECKS && state.since_check(now) < FLOW_MEMORY
+        state.open_checks >= CUT_OFF_CHECKS && since(state.checked_at_ms, now) < FLOW_MEMORY
     }
 
     /// Notes that the agent has had a packet from `node`. If this node has only one link left, that is the one.
@@ -84,16 +92,39 @@ impl<'a> Reach<'a> {
     pub(super) fn note_answer(&self, peer: Process, now: Duration) {
         self.note_pass(peer, now);
         let node = self.directory.node_of(peer);
-        if let Some(word) = self.directory.answerer_word(self.node)
-            && !self.directory.share_links(self.node, node)
-        {
-            word.store(node as u64 + 1, Relaxed);
+        if !self.directory.share_links(self.node, node) {
+            self.update_reached(|old| Reached { answerer: (node + 1) as u16, ..old });
         }
     }
 
     /// The last node to have [answered](Self::note_answer).
     pub(super) fn answerer(&self) -> Option<usize> {
-        (self.directory.answerer_word(self.node)?.load(Relaxed) as usize).checked_sub(1)
+        usize::from(self.reached()?.answerer).checked_sub(1)
+    }
+
+    /// Notes that data has come from `peer` through a relay.
+    pub(super) fn note_relayed(&self, peer: Process, now: Duration) {
+        let (relayed_at_ms, relayed_from) =
+            (now.as_millis() as u32, (self.directory.node_of(peer) + 1) as u16);
+        self.update_reached(|old| Reached { relayed_at_ms, relayed_from, ..old });
+    }
+
+    /// Whether data from the node of `peer` has just [come through a relay](Self::note_relayed).
+    pub(super) fn is_relayed(&self, peer: Process, now: Duration) -> bool {
+        self.reached().is_some_and(|it| {
+            usize::from(it.relayed_from) == self.directory.node_of(peer) + 1
+                && since(it.relayed_at_ms, now) < FLOW_MEMORY
+        })
+    }
+
+    fn reached(&self) -> Option<Reached> {
+        Some(transmute!(self.directory.reached_word(self.node)?.load(Relaxed)))
+    }
+
+    fn update_reached(&self, change: impl Fn(Reached) -> Reached) {
+        if let Some(word) = self.directory.reached_word(self.node) {
+            let _ = word.fetch_update(Relaxed, Relaxed, |word| Some(transmute!(change(transmute!(word)))));
+        }
     }
 
     /// Forgets the checks that have begun.
@@ -109,7 +140,7 @@ impl<'a> Reach<'a> {
     /// Whether a check is due. Only one of the processes that ask is told so.
     pub(super) fn claim_check(&self, now: Duration) -> bool {
         self.update(|state| {
-            let since = state.since_check(now);
+            let since = since(state.checked_at_ms, now);
             // While checks fail, there is one at every other tick.
             let period = if state.open_checks == 0 { CHECK_PERIOD } else { TICK * 3 / 2 };
             // Checks from before a pause of the node say nothing about the present.

@@ -455,6 +455,7 @@ impl<S> Channel<S> {
 
     fn fail_connect(&mut self, error: ErrorKind) {
         self.watchdog.was_refused = error == ErrorKind::ConnectionRefused;
+        self.watchdog.has_lost_packets = true;
         if self.streams() == 0 {
             self.wait = Wait::Pause;
         }
@@ -487,7 +488,7 @@ impl<S> Channel<S> {
                 return self.fail_connect(error.kind());
             }
         };
-        self.watchdog.held_back = Duration::ZERO;
+        (self.watchdog.held_back, self.watchdog.was_connecting) = Default::default();
         self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
@@ -514,7 +515,13 @@ impl<S> Channel<S> {
             Some(_) => self.watchdog.note_failure(false),
             None => {}
         }
-        self.greet(cx, stream, ends, Path::Direct);
+        let mut path = Path::Direct;
+        // Only a trial may end a fallback to TCP. A handshake would wait behind all that the provider has yet to deliver.
+        if cx.link.has_rdma() && matches!(cx.advice(self.route.peer).get().path, Path::Rail(_)) {
+            cx.link.decline_rdma(&mut stream);
+            path = Path::Rail(cx.directory.rail(self.route.peer) as u8);
+        }
+        self.greet(cx, stream, ends, path);
     }
 
     fn claim(&self, me: Process, generation: u32) -> Claim {
@@ -752,6 +759,9 @@ impl<S> Channel<S> {
                 self.is_ack_due |= open.path.is_relayed();
                 cx.reach().note_pass(self.route.peer, cx.clock.now());
             }
+            if self.inflow_bytes > 0 && open.path.is_relayed() {
+                cx.reach().note_relayed(self.route.peer, cx.clock.now());
+            }
             // Otherwise each idle connection would find out by a stall of its own, one after another.
             let advice = cx.advice(self.route.peer).get();
             let is_outdated =
@@ -850,6 +860,9 @@ impl<S> Channel<S> {
                 cx.node_connect_limit(self.route).note_miss();
             }
         }
+        let was_connecting = std::mem::replace(&mut self.watchdog.was_connecting, !self.connects.is_empty());
+        self.watchdog.has_lost_packets |= was_connecting && !self.connects.is_empty()
+            || self.connection.as_ref().is_some_and(|open| open.is_unanswered);
         let is_connect_queued = cx.traffic(self.route.peer).is_deep(now)
             && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());
         if cx.traffic(self.route.peer).is_deep(now) {

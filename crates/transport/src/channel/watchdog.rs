@@ -224,6 +224,10 @@ pub(super) struct Watchdog {
     pub was_refused: bool,
     /// Whether the last connect was signed.
     was_signed: bool,
+    /// Whether a connect has failed, or the peer's host has left one, or bytes, unanswered from one tick to the next.
+    pub has_lost_packets: bool,
+    /// Whether the last tick found a connect under way, and none has opened since.
+    pub was_connecting: bool,
     /// How many paths the channel's search has tried, and when it tried the last.
     pub searches: usize,
     pub searched_at: Duration,
@@ -261,7 +265,13 @@ impl Watchdog {
 
     /// A relay that reaches the peer's node is full. The channel goes on searching, but its link is not broken.
     pub fn await_turn(&mut self) {
-        (self.stall, self.held_back) = (self.stall.min(HURRY_AFTER), Duration::ZERO);
+        self.stall = self.stall.min(HURRY_AFTER);
+        (self.held_back, self.pending) = Default::default();
+    }
+
+    /// Whether anything speaks against the path. If its host answers every packet, the peer is only slow.
+    pub fn doubts_path(&self) -> bool {
+        self.has_lost_packets || self.is_damaged() || self.failures >= TOLERATED_FAILURES
     }
 
     /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.

@@ -605,6 +605,21 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.has_rdma()
     }
 
+    fn decline_rdma(&mut self, stream: &mut Self::Stream) {
+        match stream {
+            Stream::Plain(stream) => self.inner.decline_rdma(stream),
+            Stream::Flow(number) => {
+                if let (Flow { state: State::Open(stream), .. }, link, _) = self.flow(*number) {
+                    link.decline_rdma(stream);
+                }
+            }
+        }
+    }
+
+    fn note_lost_peer(&mut self) {
+        self.inner.note_lost_peer();
+    }
+
     fn finish(&mut self) {
         self.inner.finish();
     }

@@ -266,6 +266,11 @@ impl Device {
         now >= *self.lanes[lane as usize].starved_since[direction as usize].get_or_insert(now) + JAM_TIME
     }
 
+    /// Whether some [wait](Self::note_wait) has lasted for `time`.
+    pub(super) fn has_waited(&self, time: Duration, now: Duration) -> bool {
+        self.lanes.iter().flat_map(|buffers| buffers.starved_since).flatten().any(|since| now >= since + time)
+    }
+
     pub(super) fn is_sending(&self) -> bool {
         self.lanes.iter().any(|buffers| buffers.sends > 0)
             || self.rendezvous.as_ref().is_some_and(Rendezvous::needs_polling)

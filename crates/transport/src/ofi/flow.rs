@@ -390,7 +390,12 @@ impl Flow {
         let (receipt, should_ask) = match self.outlet {
             Outlet::Hello { .. } | Outlet::Tcp => return tcp,
             // The query stands in for the probe that the channel cannot write yet.
-            Outlet::Undecided { has_offered } => (tcp, has_offered && self.is_refused),
+            Outlet::Undecided { has_offered } => {
+                // Only the peer's process can make room for more, as with a shut window.
+                let is_shut = self.is_refused && tcp.undelivered_bytes == 0;
+                let zero_window_age = tcp.zero_window_age.or(is_shut.then_some(Duration::ZERO));
+                (Receipt { zero_window_age, ..tcp }, has_offered && self.is_refused)
+            }
             Outlet::Fabric { .. } => {
                 self.judge_refusal(cx);
                 let receipt = self.receipts.receipt(tcp, monotonic_time());

@@ -68,6 +68,9 @@ pub const LINGER_TIME: Duration = Duration::from_millis(400);
 /// A lane is jammed if data has waited this long for its buffers, and none has come free. It is less than a search for a
 /// detour takes to begin.
 pub const JAM_TIME: Duration = Duration::from_millis(1200);
+/// A jammed device is renewed only if a peer has failed within this time, or the jam has lasted as long. At 1 Mbit/s, a node of
+/// four processes needs 25 s to fill its receive buffers.
+pub const LONG_JAM_TIME: Duration = Duration::from_secs(120);
 /// A jammed device is closed once no operation has completed for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(100);
 /// How many devices that could not be closed are replaced. Each keeps its memory, so after that the process uses TCP.

@@ -32,7 +32,7 @@ pub use self::device::Device;
 use self::device::{Direction, Event};
 use self::flow::{Flow, HEADER_BYTES, MessageHeader, Outlet};
 use self::limits::{
-    LINGER_TIME, LONGEST_SLEEP, QUIET_TIME, RENEWAL_INTERVAL, SHORTEST_SLEEP, SOCKET_INTERVAL,
+    LINGER_TIME, LONG_JAM_TIME, LONGEST_SLEEP, QUIET_TIME, RENEWAL_INTERVAL, SHORTEST_SLEEP, SOCKET_INTERVAL,
 };
 pub use self::provider::Unavailable;
 use crate::directory::{Directory, Secret};
@@ -109,6 +109,7 @@ pub(crate) struct Ofi {
     /// When the flows of a jammed device were first ended.
     draining_since: Option<Duration>,
     renewed_at: Option<Duration>,
+    lost_peer_at: Option<Duration>,
 }
 
 impl Ofi {
@@ -142,6 +143,7 @@ impl Ofi {
             heard_at: Duration::ZERO,
             draining_since: None,
             renewed_at: None,
+            lost_peer_at: None,
         }
     }
 
@@ -262,7 +264,11 @@ impl Ofi {
     /// It cannot be closed while long messages arrive. So the flows end first, and the device goes once it is quiet.
     #[cold]
     fn renew_device(&mut self, now: Duration) {
-        if self.renewed_at.is_some_and(|time| now < time + RENEWAL_INTERVAL) {
+        // A slow link jams it too, and would cost one device after another.
+        let is_hopeless = self.draining_since.is_some()
+            || self.lost_peer_at.is_some_and(|time| now < time + LONG_JAM_TIME)
+            || self.cx.device.as_ref().is_some_and(|device| device.has_waited(LONG_JAM_TIME, now));
+        if !is_hopeless || self.renewed_at.is_some_and(|time| now < time + RENEWAL_INTERVAL) {
             self.cx.is_jammed = false;
             return;
         }
@@ -403,6 +409,18 @@ impl Link for Ofi {
 
     fn has_rdma(&self) -> bool {
         true
+    }
+
+    fn decline_rdma(&mut self, stream: &mut Stream) {
+        if let Stream::Flow(key) = stream
+            && let Outlet::Hello { may_offer } = &mut self.flow(*key).0.outlet
+        {
+            *may_offer = false;
+        }
+    }
+
+    fn note_lost_peer(&mut self) {
+        self.lost_peer_at = Some(monotonic_time());
     }
 
     fn extra_files(&self) -> u64 {

@@ -336,3 +336,16 @@ fn crossed_dials_are_no_failure() {
     job.world().weather = Weather::FINE;
     job.deliver_within(ms(3000));
 }
+
+#[test]
+fn peers_that_are_only_slow_begin_no_search() {
+    for seed in seeds(20) {
+        let mut job = Job::new(4, Weather::FINE, seed);
+        (0..12).for_each(|pair| job.send(pair / 3, (pair / 3 + pair % 3 + 1) % 4, 1 << 20));
+        let is_done = |job: &mut Job| {
+            assert!(job.members.iter().all(|it| it.channels.detours.streams() == 0), "seed {seed}");
+            job.in_flight == 0
+        };
+        assert!(run_in_turns(&mut job, ms(3000), 10 * MINUTE, is_done), "seed {seed}");
+    }
+}

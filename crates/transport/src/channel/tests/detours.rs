@@ -246,3 +246,15 @@ fn busy_channels_take_turns_at_a_full_relay() {
         job.deliver_within(MINUTE);
     }
 }
+
+#[test]
+fn a_link_that_has_healed_is_taken_up_again_though_no_connection_is_on_its_detour() {
+    let mut job = Job::new(3, Weather::FINE, 0);
+    job.members[0].channels.note_path(1, Path::Relay { node: 2, rails: [0; 2] });
+    job.members[2].channels.caps.connections = 2;
+    for _ in 0..10 {
+        job.send(0, 1, 8);
+        job.run_for(ms(500));
+    }
+    assert!(!job.members[0].channels.cx.advice(1).get().is_detour());
+}
