@@ -1,11 +1,9 @@
 /* Ways in which a program can pull the ground from under the library, which must then carry on, or end it, and not hang. */
-#include "check.h"
+#include "sandbox.h"
 
 #include <errno.h>
 #include <fcntl.h>
-#include <linux/filter.h>
 #include <linux/membarrier.h>
-#include <linux/seccomp.h>
 #include <stddef.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -31,11 +29,6 @@ static void lost_timer(void) {
     CHECK(rank != 0 && class_of(error) == MPIX_ERR_PROC_FAILED, "the class is %d", class_of(error));
     rank--, size--;
     finalize_class = MPIX_ERR_PROC_FAILED;
-}
-
-static void enter_sandbox(struct sock_fprog filter) {
-    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-    CHECK(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0, "%m");
 }
 
 /* Refuses the command that fences other threads, in all threads, but not the registration for it. */
@@ -76,13 +69,7 @@ static void sandbox_after_init(void) {
 
 /* Start-up has found that ranks can read each other's buffers, and large collectives count on it. */
 static void sandbox_without_reading(void) {
-    struct sock_filter rules[] = {
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    };
-    enter_sandbox((struct sock_fprog){LENGTH(rules), rules});
+    forbid_reading_other_processes();
     enum { BYTES = (1 << 20) + 77 };
     char *out = guarded(size * BYTES), *in = guarded(size * BYTES);
     for (int round = 0; round < 4; round++) {

@@ -115,7 +115,27 @@ static void one_space(void) {
     MPI_Waitall(MESSAGES, requests, MPI_STATUSES_IGNORE);
 }
 
+/* Rank 0 keeps storing in the buffer while the library sends it. Only that receive may fail. */
+static void changed_while_it_leaves(void) {
+    enum { BYTES = 4 << 20, ROUNDS = 20 };
+    static volatile char data[BYTES];
+    MPI_Request request;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    for (int round = 0; round < ROUNDS; round++) {
+        if (rank == 0) {
+            MPI_Isend((char *)data, BYTES, MPI_BYTE, 1, 0, WORLD, &request);
+            for (double end = MPI_Wtime() + 0.1; MPI_Wtime() < end;)
+                for (int at = 0; at < BYTES; at += 4096)
+                    data[at]++;
+            CHECK(!MPI_Wait(&request, MPI_STATUS_IGNORE), "the send of round %d", round);
+        } else {
+            MPI_Recv((char *)data, BYTES, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+        }
+        CHECK(!MPI_Barrier(WORLD), "round %d closed the communicator", round);
+    }
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(changed), CASE(intact), CASE(flood), CASE(one_space)};
+    const Case cases[] = {CASE(changed), CASE(intact), CASE(flood), CASE(one_space), CASE(changed_while_it_leaves)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

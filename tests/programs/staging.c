@@ -1,6 +1,8 @@
 /* The node's staging memory, which its communicators take in turn. */
 #include "node_memory.h"
 
+#include <signal.h>
+
 enum { MOST_RANKS = 64, COMMS = 24, RANK_BYTES = 6 << 20, STAGING_KIB = 128 << 10, OTHER_KIB = 16 << 10 };
 
 typedef struct {
@@ -63,7 +65,35 @@ static void columns(void) {
     CHECK(shared_kib() <= STAGING_KIB / 2, "the node holds %ld KiB", shared_kib());
 }
 
+/* Three times, the last rank is killed while the others are in a transpose, and they shrink. */
+static void crashes(void) {
+    MPI_Comm comm, rest;
+    Transpose transpose;
+    long first_kib = 0;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_dup(WORLD, &comm);
+    for (int round = 0;; round++, comm = rest) {
+        start(&transpose, comm, 0);
+        finish(&transpose);
+        int victim = getpid();
+        MPI_Bcast(&victim, 1, MPI_INT, size - 1, comm);
+        first_kib = round ? first_kib : shared_kib();
+        if (round == 3)
+            break;
+        MPIX_Comm_agree(comm, &(int){1});
+        if (rank == --size)
+            usleep(200000), raise(SIGKILL);
+        start(&transpose, comm, 0);
+        CHECK(MPI_Wait(&transpose.request, MPI_STATUS_IGNORE) && !MPIX_Comm_shrink(comm, &rest), "round %d", round);
+        MPI_Comm_free(&comm);
+        while (!kill(victim, 0))
+            usleep(1000);
+        MPI_Barrier(rest);
+    }
+    CHECK(shared_kib() < 2 * first_kib, "the node holds %ld KiB, and held %ld", shared_kib(), first_kib);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(duplicates), CASE(columns)};
+    const Case cases[] = {CASE(duplicates), CASE(columns), CASE(crashes)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -187,7 +187,22 @@ static void swapped_counts(void) {
     CHECK(MPI_Barrier(WORLD) != MPI_SUCCESS, "the group is still open");
 }
 
+/* Rank 0 calls alltoallw and rank 1 alltoallv, within one group and between two. */
+static void alltoallv_beside_alltoallw(void) {
+    int sent[2] = {0}, got[2], ones[] = {1, 1}, indices[] = {0, 1}, offsets[] = {0, sizeof(int)};
+    MPI_Datatype types[] = {MPI_INT, MPI_INT};
+    MPI_Comm comms[2];
+    MPI_Comm_dup(WORLD, &comms[0]);
+    MPI_Intercomm_create(MPI_COMM_SELF, 0, WORLD, 1 - rank, 0, &comms[1]);
+    for (int i = 0; i < 2; i++) {
+        MPI_Comm_set_errhandler(comms[i], MPI_ERRORS_RETURN);
+        int error = rank ? MPI_Alltoallv(sent, ones, indices, MPI_INT, got, ones, indices, MPI_INT, comms[i])
+                         : MPI_Alltoallw(sent, ones, offsets, types, got, ones, offsets, types, comms[i]);
+        CHECK(error != MPI_SUCCESS, "they matched on communicator %d", i);
+    }
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(random_calls), CASE(long_runs), CASE(swapped_counts)};
+    const Case cases[] = {CASE(random_calls), CASE(long_runs), CASE(swapped_counts), CASE(alltoallv_beside_alltoallw)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -4,6 +4,7 @@
 
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <wchar.h>
 
 static MPI_Win window;
@@ -215,8 +216,93 @@ static void stores_after_being_left_out(void) {
     MPI_Win_free(&window);
 }
 
+static atomic_bool is_over;
+
+static void *keep_clearing(void *first_word) {
+    while (!is_over)
+        *(volatile long *)first_word = 0;
+    return NULL;
+}
+
+/* MPI leaves that word undefined, but the put's own buffer has not changed. */
+static void store_beside_a_long_put(void) {
+    enum { WORDS = 16384 };
+    static long letter[WORDS] = {1}, box[WORDS];
+    pthread_t thread;
+    MPI_Win_create(box, sizeof box, 1, MPI_INFO_NULL, WORLD, &window);
+    MPI_Win_lock_all(0, window);
+    if (rank == 1)
+        pthread_create(&thread, NULL, keep_clearing, box);
+    for (double end = MPI_Wtime() + 1; rank == 0 && MPI_Wtime() < end; MPI_Win_flush(1, window))
+        MPI_Put(letter, WORDS, MPI_LONG, 1, 0, WORDS, MPI_LONG, window);
+    MPI_Barrier(WORLD);
+    is_over = true;
+    if (rank == 1)
+        pthread_join(thread, NULL);
+    MPI_Win_unlock_all(window);
+    CHECK(!MPI_Win_free(&window), "nothing has failed");
+}
+
+/* Pairs of words, forwards and backwards, from an array that is attached in two parts. One pair lies across the cut. */
+static void strided_get_over_two_attachments(void) {
+    enum { PAIRS = 1 << 20, STRIDE = 3, CUT = STRIDE * 1000 + 1, MOST_KIB = 16 << 10 };
+    static int array[STRIDE * PAIRS], got[PAIRS][2];
+    MPI_Aint address = (MPI_Aint)array;
+    for (int i = 0; i < STRIDE * PAIRS; i++)
+        array[i] = i;
+    MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
+    MPI_Win_attach(window, array, CUT * sizeof(int));
+    MPI_Win_attach(window, array + CUT, sizeof array - CUT * sizeof(int));
+    long before_kib = status_kib("VmHWM:");
+    MPI_Bcast(&address, 1, MPI_AINT, 1, WORLD);
+    for (int way = -1; way <= 1 && rank == 0; way += 2) {
+        MPI_Datatype pairs;
+        int first = way < 0 ? STRIDE * (PAIRS - 1) : 0;
+        MPI_Type_vector(PAIRS, 2, way * STRIDE, MPI_INT, &pairs);
+        MPI_Type_commit(&pairs);
+        MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window);
+        MPI_Get(got, 2 * PAIRS, MPI_INT, 1, address + first * sizeof(int), 1, pairs, window);
+        MPI_Win_unlock(1, window);
+        for (int i = 0; i < PAIRS; i++)
+            CHECK(got[i][0] == first + way * STRIDE * i && got[i][1] == got[i][0] + 1, "pair %d", i);
+    }
+    MPI_Win_free(&window);
+    CHECK(rank == 0 || status_kib("VmHWM:") - before_kib < MOST_KIB, "it took %ld KiB", status_kib("VmHWM:") - before_kib);
+}
+
+static void swap_of_an_f90_integer(void) {
+    int64_t *cell = allocate(sizeof *cell), next = 2, expected = 1, former = 0;
+    MPI_Datatype integer, real;
+    MPI_Type_create_f90_integer(15, &integer);
+    MPI_Type_create_f90_real(15, MPI_UNDEFINED, &real);
+    *cell = 1;
+    MPI_Win_fence(0, window);
+    CHECK(class_of(MPI_Compare_and_swap(&next, &expected, &former, real, 0, 0, window)) == MPI_ERR_TYPE, "it is a real");
+    CHECK(!MPI_Compare_and_swap(&next, &expected, &former, integer, 0, 0, window), "it is predefined");
+    MPI_Win_fence(0, window);
+    CHECK(former == 1 && *cell == 2, "it was not swapped");
+    MPI_Win_free(&window);
+}
+
+/* The program has outlived one crash. The next is in a later window, whose errors are fatal. */
+static void free_after_a_second_crash(void) {
+    MPI_Comm rest;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 2)
+        raise(SIGKILL);
+    CHECK(MPI_Barrier(WORLD) && !MPIX_Comm_shrink(WORLD, &rest), "rank 2 has died");
+    MPI_Win_create(NULL, 0, 1, MPI_INFO_NULL, rest, &window);
+    if (rank == 1)
+        hear(0), raise(SIGKILL);
+    tell(1, 0);
+    MPI_Win_free(&window);
+    puts("went on");
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(stores_after_being_left_out),
+    const Case cases[] = {CASE(stores_after_being_left_out), CASE(store_beside_a_long_put),
+                          CASE(strided_get_over_two_attachments), CASE(swap_of_an_f90_integer),
+                          CASE(free_after_a_second_crash),
                           CASE(gets_while_the_window_fails), CASE(free_without_a_member),
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),

@@ -97,3 +97,10 @@ fn the_blocking_call_of_another_thread_passes_on_no_buffer_that_has_changed() {
         passes_on(layout, "block", "sealed_collectives", "changed_beside_a_thread 2000000");
     }
 }
+
+#[test]
+fn a_buffer_that_changes_as_it_leaves_does_not_look_like_a_damaged_link() {
+    let run = Program::test("seals").job("changed_while_it_leaves").layout("2x1").run();
+    run.assert_passed();
+    assert!(!run.stderr.contains("damage"), "{run}");
+}

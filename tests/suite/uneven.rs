@@ -44,3 +44,15 @@ fn calls_that_find_the_staging_memory_taken_give_back_what_they_use_instead() {
 fn the_columns_of_a_node_share_out_its_staging_memory() {
     stages("2x16", "columns");
 }
+
+#[test]
+fn a_call_in_which_a_rank_has_crashed_gives_its_staging_memory_back() {
+    stages("8,8", "crashes");
+}
+
+#[test]
+fn alltoallv_does_not_match_alltoallw() {
+    for layout in ["1x2", "2x1"] {
+        passes_on(layout, "block", "uneven", "alltoallv_beside_alltoallw");
+    }
+}

@@ -63,3 +63,50 @@ fn nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out() {
         assert_eq!(job.run().assert_passed_with_status(0), 3);
     }
 }
+
+#[test]
+fn a_store_beside_a_long_put_does_not_fail_the_window() {
+    passes_on("1x20", "block", "window_completion", "store_beside_a_long_put");
+}
+
+#[test]
+fn a_strided_get_over_two_attachments_takes_no_memory_for_each_run() {
+    passes_on("2x1", "block", "window_completion", "strided_get_over_two_attachments");
+}
+
+#[test]
+fn an_integer_of_a_selected_kind_can_be_compared_and_swapped() {
+    passes_on("1x1", "block", "window_completion", "swap_of_an_f90_integer");
+}
+
+#[test]
+fn locking_all_gives_way_to_locks_that_are_taken_in_order() {
+    passes_on("1,2,1", "block", "lock_order", "lock_all_between_ordered_locks");
+}
+
+#[test]
+fn a_cycle_of_locks_that_nobody_can_leave_fails_the_window() {
+    for layout in ["1,2,1", "1,3", "4x1"] {
+        passes_on(layout, "block", "lock_order", "lock_all_between_ordered_locks 1");
+    }
+}
+
+#[test]
+fn a_wait_for_a_lock_that_has_timed_out_keeps_nobody_from_it() {
+    let job = Program::test("lock_order").job("lock_after_a_timeout").layout("3x1");
+    job.env("SHOAL_MESSAGE_DEADLINE", "1s").run().assert_passed();
+}
+
+#[test]
+fn polling_a_window_notices_a_paused_member() {
+    for layout in ["1x2", "2x1"] {
+        let run = Program::test("lock_order").job("polling_for_a_paused_rank").layout(layout).run();
+        assert_eq!(run.assert_passed_with_status(KILLED), 1);
+    }
+}
+
+#[test]
+fn a_fault_from_before_a_window_was_made_does_not_excuse_its_failure() {
+    let run = run("1x3", "free_after_a_second_crash");
+    assert!(run.stderr.contains("MPI_Win_free") && !run.stdout.contains("went on"), "{run}");
+}

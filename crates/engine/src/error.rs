@@ -216,6 +216,8 @@ pub(crate) enum Cause {
     /// The buffer of the culprit's put no longer fitted its guard.
     ChangedPut,
     FreedInEpoch,
+    /// The witness waits for a lock of the culprit's, which can never give it up before the witness has gone on.
+    LockCycle,
     /// The culprit's one-sided call reached outside the witness's part of a window.
     OutsideWindow,
 }
@@ -375,6 +377,12 @@ impl Finding {
             Cause::FreedInEpoch => {
                 (ErrorKind::ProcessFailed, format!("{culprit} freed the window in the middle of an epoch"))
             }
+            Cause::LockCycle => (
+                ErrorKind::Mismatch,
+                format!(
+                    "{culprit} and {witness} are in a cycle of ranks that wait for each other's locks; in place of MPI_Win_lock_all, lock each target in rank order"
+                ),
+            ),
             Cause::OutsideWindow => (
                 ErrorKind::OutsideWindow,
                 format!("{culprit} reached outside the memory that {witness} has attached to the window"),

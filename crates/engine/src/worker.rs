@@ -323,6 +323,23 @@ impl<F: Fabric> Worker<F> {
         }
     }
 
+    /// Sends a frame from a copy. A store between its checksum and its sending would otherwise look like a damaged link.
+    #[inline(never)]
+    pub fn send_snapshot(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        mut header: Header,
+        payload: At<F::Region>,
+        bytes: usize,
+    ) {
+        let copy = self.spare_buffer(bytes);
+        header.payload_checksum =
+            self.fabric.copy_and_checksum(0, payload, At(&copy.memory, 0), bytes, false);
+        self.send_frame(to, lane, header, At(&copy.memory, 0), Lifetime::Call);
+        self.recycle(copy);
+    }
+
     /// A private copy, to be handed back to [`recycle`](Self::recycle).
     pub fn keep(&mut self, from: At<F::Region>, bytes: usize) -> Buffer<F::Region> {
         let copy = self.spare_buffer(bytes);

@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 use std::panic;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal::raw::{Missed, Purpose};
@@ -16,11 +16,12 @@ use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
 use crate::ft::resilient;
 
-static HAS_REPORTED_FAULT: AtomicBool = AtomicBool::new(false);
+static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
 
-/// Whether a call has told the program of a failed rank or a revocation, and the program has gone on.
-pub fn has_reported_fault() -> bool {
-    HAS_REPORTED_FAULT.load(Ordering::Relaxed)
+/// How often a call has told the program of a failed rank or a revocation, and the program has gone on.
+#[inline]
+pub fn reported_faults() -> u64 {
+    REPORTED_FAULTS.load(Ordering::Relaxed)
 }
 
 /// A call's name, and its flags from `table/`.
@@ -150,7 +151,7 @@ fn raise(
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);
     if matches!(error.class(), MPIX_ERR_PROC_FAILED | MPIX_ERR_REVOKED) {
-        HAS_REPORTED_FAULT.store(true, Ordering::Relaxed);
+        REPORTED_FAULTS.fetch_add(1, Ordering::Relaxed);
     }
     // Before the program's handler, which may never return.
     if error.cause() == Cause::Caller && init::get().is_ok() {

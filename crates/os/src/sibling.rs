@@ -1,6 +1,10 @@
 //! Another process of this machine, by a pid that is known to mean that process here.
 
-use rustix::process::Pid;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
+
+use crate::descriptor::above_standard;
 
 /// A process in this one's namespace of pids.
 #[derive(Clone, Copy)]
@@ -17,5 +21,15 @@ impl Sibling {
         Pid::from_raw(pid.cast_signed())
             .filter(|_| namespace != 0 && namespace == Self::own_namespace())
             .map(Self)
+    }
+
+    /// Whether all of its threads are known to have ended.
+    pub fn is_gone(self) -> bool {
+        match above_standard(|| pidfd_open(self.0, PidfdFlags::empty())) {
+            Ok(process) => {
+                poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+            }
+            Err(_) => test_kill_process(self.0) == Err(Errno::SRCH),
+        }
     }
 }

@@ -77,6 +77,8 @@ pub struct Call {
     pub in_place: bool,
     /// The sizes of the blocks, for the collectives whose blocks may differ.
     pub counts: Counts,
+    /// Whether the program gave each block a datatype of its own. Only that tells alltoallw from alltoallv.
+    pub has_types: bool,
 }
 
 impl Collective {
@@ -116,18 +118,18 @@ impl Call {
     /// A call that has no counts and is not in place.
     #[inline]
     pub const fn new(collective: Collective, bytes: usize) -> Self {
-        Self { collective, bytes, in_place: false, counts: Counts::NONE }
+        Self { collective, bytes, in_place: false, has_types: false, counts: Counts::NONE }
     }
 
     /// A call on blocks of these sizes, which is not in place.
     pub fn with_counts(collective: Collective, counts: Counts) -> Self {
-        Self { collective, bytes: counts.total_bytes(), in_place: false, counts }
+        Self { collective, bytes: counts.total_bytes(), in_place: false, has_types: false, counts }
     }
 
     /// One rank's [`Collective::VectorColl`], which is not in place.
     #[inline]
     pub const fn vector_coll(flow: Flow, counts: Counts) -> Self {
-        Self { collective: Collective::VectorColl(flow), bytes: 0, in_place: false, counts }
+        Self { collective: Collective::VectorColl(flow), bytes: 0, in_place: false, has_types: false, counts }
     }
 
     /// The same call, in place or not.

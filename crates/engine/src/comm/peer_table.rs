@@ -10,7 +10,7 @@ use shoal_plan::{Lane, Layout, Rank};
 
 use crate::agent::control::CommKey;
 use crate::error::{Cause, Failure};
-use crate::wire::{Frame, Header};
+use crate::wire::{Frame, FromSender, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Error, Event, Fabric, Group, Lifetime, PeerMap};
 
@@ -237,10 +237,21 @@ impl PeerTable {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if self.has_volatile_data && bytes > 0 && frame.is_unguarded_message() && worker.is_remote(process) {
+        if bytes > 0 && self.may_change_under(frame) && worker.is_remote(process) {
             return worker.send_snapshot(process, lane, header, payload, bytes);
         }
         worker.send_frame(process, lane, header, payload, lifetime);
+    }
+
+    /// Whether the program may store in a frame's payload while it is being sent. A fragment has no guard only if its
+    /// sender is blocked in the call.
+    #[inline(always)]
+    fn may_change_under(&self, frame: Frame) -> bool {
+        match frame {
+            Frame::Sender(FromSender::Fragment { guard: None, .. }) => self.has_volatile_data,
+            Frame::Sender(_) => true,
+            Frame::Coll(_) | Frame::Receiver(_) | Frame::Rma(_) | Frame::Fault(_) => false,
+        }
     }
 
     /// Lets a frame in. `Ok(None)` if the channel is broken already. Channels lose nothing, so an error is a bug or

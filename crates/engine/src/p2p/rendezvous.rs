@@ -259,8 +259,10 @@ impl<M: Clone> Transfers<M> {
             (is_mutual || transfer.buffer.bytes <= LONGEST_RING_BYTES)
                 && is_ring_faster(worker, peer_table, from),
         );
+        // The program may store in a window at any time, so a put's sum must be taken before it gets there.
+        let is_staged = peer_table.has_volatile_data && transfer.guard.is_some();
         let slice_bytes = match transfer.guard {
-            _ if is_ring_faster => TENTATIVE_FETCH_BYTES,
+            _ if is_ring_faster || is_staged => TENTATIVE_FETCH_BYTES,
             Some(_) => SUMMED_FETCH_BYTES,
             None => FETCH_BYTES,
         };
@@ -276,12 +278,19 @@ impl<M: Clone> Transfers<M> {
             return true;
         }
         transfer.patience = TENTATIVE_FETCH_PASSES[1];
-        let read = !wants_fragments && worker.fabric.fetch(sender, exposed_buffer, offset, to, bytes);
+        let stage = (is_staged && !wants_fragments).then(|| worker.spare_buffer(bytes));
+        let landing = stage.as_ref().map_or(to, |stage| At(&stage.memory, 0));
+        let read = !wants_fragments && worker.fabric.fetch(sender, exposed_buffer, offset, landing, bytes);
         if read {
             transfer.stored_bytes += bytes;
-            if transfer.guard.is_some() {
+            if is_staged {
+                transfer.sums.store(worker, Payload { at: landing, bytes, checksum: None }, to);
+            } else if transfer.guard.is_some() {
                 transfer.sums.add(&mut worker.fabric, to, bytes);
             }
+        }
+        if let Some(stage) = stage {
+            worker.recycle(stage);
         }
         if !read || transfer.stored_bytes == transfer.buffer.bytes {
             let cts =

@@ -170,6 +170,24 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
+    /// Fails a window for all members, since this one waits for a lock that `holder` can never give up.
+    pub fn fail_window_for_cycle(&mut self, comm: CommId, holder: Rank) {
+        self.with_comm(comm, |comm, worker| {
+            comm.close(worker, comm.peer_table.blame(holder, Cause::LockCycle))
+        });
+    }
+
+    /// Fails a window that has a silent member. The program may be polling memory that any member is meant to change, so
+    /// a call that completes accesses watches them all.
+    #[inline]
+    pub fn watch_window(&mut self, id: CommId) {
+        if !self.worker.view.silent.is_empty()
+            && let Some(rank) = self.first_silent(self.group(id)).and_then(|it| self.group(id).rank_of(it))
+        {
+            self.with_comm(id, |comm, worker| comm.lose_link(worker, rank, Cause::LinkDown));
+        }
+    }
+
     /// Fails once any member has, or once an access to the window may have been lost.
     #[inline]
     pub fn check_window(&self, comm: CommId, call: &str) -> Result<(), Error> {

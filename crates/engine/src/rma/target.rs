@@ -1,15 +1,14 @@
 //! The target's side: serving batches, and confirming long puts.
 
-use shoal_plan::{Lane, Rank};
+use shoal_plan::Rank;
 
 use super::{WindowMessage, empty};
 use crate::comm::Comm;
 use crate::error::{Cause, Failure};
-use crate::in_place::Lifetime;
 use crate::range_set::RangeSet;
-use crate::wire::{Frame, FromSender, Header, RmaFrame};
+use crate::wire::{Frame, RmaFrame};
 use crate::worker::Worker;
-use crate::{At, Fabric, Process};
+use crate::{At, Fabric};
 
 impl<F: Fabric> Comm<F> {
     #[inline(never)]
@@ -98,29 +97,5 @@ impl<F: Fabric> Comm<F> {
             }
         }
         self.send_open_batch(worker) || has_moved
-    }
-}
-
-impl Frame {
-    /// Whether this is a part of a message whose receiver cannot tell if the data changed on its way out.
-    pub(crate) fn is_unguarded_message(self) -> bool {
-        matches!(self, Self::Sender(it) if !matches!(it, FromSender::Fragment { guard: Some(_), .. }))
-    }
-}
-
-impl<F: Fabric> Worker<F> {
-    /// Sends a frame from a copy. A store between its checksum and its sending would otherwise look like a damaged link.
-    #[inline(never)]
-    pub fn send_snapshot(
-        &mut self,
-        to: Process,
-        lane: Lane,
-        header: Header,
-        payload: At<F::Region>,
-        bytes: usize,
-    ) {
-        let copy = self.keep(payload, bytes);
-        self.send_frame(to, lane, header, At(&copy.memory, 0), Lifetime::Call);
-        self.recycle(copy);
     }
 }

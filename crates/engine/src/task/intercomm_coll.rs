@@ -32,6 +32,8 @@ pub enum Role {
 pub enum Form {
     Even,
     Listed,
+    /// With a list of datatypes too.
+    Typed,
 }
 
 /// A collective on an intercommunicator. Counts are the sizes of blocks, one for each member of the remote group.
@@ -57,21 +59,22 @@ pub enum IntercommColl {
 
 impl IntercommColl {
     fn name(&self) -> &'static str {
-        use Form::{Even, Listed};
+        use Form::{Even, Listed, Typed};
         match self {
             Self::Broadcast(_) => "broadcast",
             Self::Gather(_, Even, _) => "gather",
-            Self::Gather(_, Listed, _) => "gatherv",
+            Self::Gather(..) => "gatherv",
             Self::Scatter(_, Even, _) => "scatter",
-            Self::Scatter(_, Listed, _) => "scatterv",
+            Self::Scatter(..) => "scatterv",
             Self::Allgather(Even, _) => "allgather",
-            Self::Allgather(Listed, _) => "allgatherv",
+            Self::Allgather(..) => "allgatherv",
             Self::Alltoall(Even, _) => "all-to-all",
             Self::Alltoall(Listed, _) => "alltoallv",
+            Self::Alltoall(Typed, _) => "alltoallw",
             Self::Reduce(_) => "reduce",
             Self::Allreduce => "allreduce",
             Self::ReduceScatter(Even, _) => "reduce-scatter-block",
-            Self::ReduceScatter(Listed, _) => "reduce-scatter",
+            Self::ReduceScatter(..) => "reduce-scatter",
         }
     }
 

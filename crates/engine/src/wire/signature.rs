@@ -23,6 +23,7 @@ const NAMES: &[&str] = &[
     "exscan",
     "allgatherv",
     "reduce-scatter",
+    "alltoallw",
     "neighbourhood collective",
     "MPI_Comm_split",
     "MPI_Comm_split_type",
@@ -41,8 +42,8 @@ const NAMES: &[&str] = &[
     "unsupported collective",
 ];
 const DUPLICATION: u64 = 6;
-const EXCHANGE: u64 = 17;
-const FIRST_PURPOSE: u64 = 18;
+const EXCHANGE: u64 = 18;
+const FIRST_PURPOSE: u64 = 19;
 /// In place of a root, this sets the making of a shadow communicator apart from any other duplication.
 const SHADOW: u64 = (1 << (u64::BITS - NUMBER_BITS)) - 1;
 /// The collectives with these codes have a digest of their counts in place of a byte count and a root.
@@ -115,6 +116,7 @@ impl Signature {
             Collective::Allreduce(_) => 3,
             Collective::Allgather => 4,
             Collective::Alltoall => 5,
+            Collective::VectorColl(Flow::AllToAll) if call.has_types => 17,
             Collective::VectorColl(Flow::AllToAll) => 7,
             Collective::VectorColl(Flow::To(_)) => 8,
             Collective::VectorColl(Flow::From(_)) => 9,

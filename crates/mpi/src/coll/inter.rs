@@ -194,7 +194,7 @@ pub fn alltoallw<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let sent = various(apart(input)?, input_counts, input_displacements, input_types, comm.peers().len())?;
     let received = various(output, output_counts, output_displacements, output_types, comm.peers().len())?;
-    transpose(comm, Form::Listed, pack(sent, Read)?, pack(received, Write)?, mode)
+    transpose(comm, Form::Typed, pack(sent, Read)?, pack(received, Write)?, mode)
 }
 
 pub fn reduce(

@@ -49,7 +49,11 @@ pub fn alltoallw<C: Integer, D: Integer>(
     let received = various(output, output_counts, output_displacements, output_types, comm.size())?;
     let sent = || various(input, input_counts, input_displacements, input_types, comm.size());
     let sent = (!input.is_in_place()).then(sent).transpose()?;
-    mode.perform(comm, action(Flow::AllToAll, sent, received)?, Continuation::Nothing)
+    let mut action = action(Flow::AllToAll, sent, received)?;
+    if let Action::Collective { call, .. } = &mut action {
+        call.has_types = true;
+    }
+    mode.perform(comm, action, Continuation::Nothing)
 }
 
 pub fn gatherv<C: Integer, D: Integer>(

@@ -13,7 +13,7 @@ use crate::error::{Result, fail};
 /// A constructor's arguments, in order, sorted by their C types.
 #[derive(Default)]
 pub struct Contents {
-    combiner: c_int,
+    pub combiner: c_int,
     integers: Vec<c_int>,
     addresses: Vec<Aint>,
     large_counts: Vec<Count>,

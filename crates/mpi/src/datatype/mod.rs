@@ -96,6 +96,11 @@ pub fn typemap<'call>(datatype: Datatype) -> Result<&'call Typemap> {
     Ok(&definition(datatype)?.typemap)
 }
 
+/// Whether `MPI_Type_create_f90_integer` gave this handle. Such a type counts as predefined, though it has no name.
+pub fn is_f90_integer(datatype: Datatype) -> bool {
+    matches!(derived(datatype), Ok(Some(it)) if it.definition.contents.combiner == COMBINER_F90_INTEGER)
+}
+
 /// The meaning of the derived type that has this place in the table.
 pub fn typemap_at<'call>(index: usize) -> Result<&'call Typemap> {
     typemap(DERIVED.handle_at(index))

@@ -96,7 +96,7 @@ impl Window {
     pub fn admits_neighbour(&self, target: Rank) -> bool {
         self.latest.is(target)
             || self.latest.is(LatestEpoch::FENCE)
-            || self.latest.is(LatestEpoch::ALL_LOCKED)
+            || self.latest.is(LatestEpoch::ALL_LOCKED) && self.raw.use_near_lock(target)
     }
 
     /// Whether `MPI_Win_start` has opened an epoch.
@@ -142,7 +142,7 @@ impl Window {
 }
 
 pub fn win_fence(assertions: c_int, window: Win) -> Result {
-    let window = rma::get(window).map_err(guard::out_of_step)?;
+    let window = rma::get_for_epoch(window).map_err(guard::out_of_step)?;
     let may_enter = check(assertions, MODE_NOSTORE | MODE_NOPUT | MODE_NOPRECEDE | MODE_NOSUCCEED);
     // The others would wait for this rank.
     may_enter.inspect_err(|_| window.raw.comm().reject())?;
@@ -162,7 +162,7 @@ pub fn win_sync(window: Win) -> Result {
 }
 
 pub fn win_post(origins: Group, assertions: c_int, window: Win) -> Result {
-    let window = rma::get(window)?;
+    let window = rma::get_for_epoch(window)?;
     let origins = ranks_of(window, origins)?;
     check(assertions, MODE_NOCHECK | MODE_NOSTORE | MODE_NOPUT)?;
     let posted = &mut lock(&window.epochs).posted;
@@ -174,7 +174,7 @@ pub fn win_post(origins: Group, assertions: c_int, window: Win) -> Result {
 }
 
 pub fn win_start(targets: Group, assertions: c_int, window: Win) -> Result {
-    let window = rma::get(window)?;
+    let window = rma::get_for_epoch(window)?;
     let targets = ranks_of(window, targets)?;
     check(assertions, MODE_NOCHECK)?;
     lock(&window.epochs).refuse_second_epoch(all(window))?;
@@ -205,7 +205,7 @@ pub fn win_test(window: Win, has_ended: &Cell<c_int>) -> Result {
 }
 
 pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Result {
-    let window = rma::get(window)?;
+    let window = rma::get_for_epoch(window)?;
     let access = match kind {
         LOCK_SHARED => Access::Shared,
         LOCK_EXCLUSIVE => Access::Exclusive,
@@ -225,7 +225,7 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
 }
 
 pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
-    let (window, hold) = (rma::get(window)?, hold(Access::Shared, assertions)?);
+    let (window, hold) = (rma::get_for_epoch(window)?, hold(Access::Shared, assertions)?);
     let mut epochs = lock(&window.epochs);
     epochs.refuse_second_epoch(all(window))?;
     (epochs.lock_all, epochs.is_fenced) = (Some(hold), false);

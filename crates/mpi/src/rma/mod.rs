@@ -8,6 +8,8 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::fmt::Debug;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal::Rank;
 use shoal::raw::window::{self, Flavour, Share, WindowError};
@@ -48,6 +50,8 @@ pub struct Window {
     unit_bytes: c_int,
     annotations: Annotations,
     errhandler: Slot,
+    /// How many faults had been reported when the program made the window, or last opened an epoch on it.
+    old_faults: AtomicU64,
 }
 
 pub static WINDOWS: Table<Win, Window> = Table::new(ERR_WIN);
@@ -55,6 +59,13 @@ pub static WINDOWS: Table<Win, Window> = Table::new(ERR_WIN);
 pub fn get<'call>(window: Win) -> Result<&'call Window> {
     // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
     unsafe { WINDOWS.get(window) }
+}
+
+/// For a call that opens an epoch. The program goes on with the window, so it takes no fault so far to concern that.
+fn get_for_epoch<'call>(window: Win) -> Result<&'call Window> {
+    let window = get(window)?;
+    window.old_faults.store(guard::reported_faults(), Relaxed);
+    Ok(window)
 }
 
 impl Window {
@@ -199,6 +210,7 @@ fn make(
         unit_bytes,
         annotations: Annotations::default(),
         errhandler: Slot::new(Handler::FATAL),
+        old_faults: guard::reported_faults().into(),
     };
     handle.set(WINDOWS.insert(window)?);
     Ok(())
@@ -241,6 +253,7 @@ pub fn win_shared_query<U: TryFrom<usize, Error: Debug>>(
     let window = get(window)?;
     let first = || window.raw.comm().side().find(|&rank| window.raw.share(rank).bytes > 0).unwrap_or(0);
     let rank = window.target(rank)?.unwrap_or_else(first);
+    window.raw.show_part(rank)?;
     bytes.set(window.raw.mapped(rank).map_or(0, Region::len) as Aint);
     unit.set(window.raw.share(rank).unit_bytes.try_into().expect("its owner gave an int"));
     base.store(window.base(rank))
@@ -269,10 +282,11 @@ pub fn win_free(window: &Cell<Win>) -> Result {
     }
     // This comes first, since a callback may free the window's memory.
     let wound_up = get(handle)?.wind_up();
+    let is_recovering = guard::reported_faults() > get(handle)?.old_faults.load(Relaxed);
     attribute::delete_all(handle)?;
     let handler = WINDOWS.remove(handle)?.errhandler.get();
     window.set(WIN_NULL);
-    // Freeing is a step of recovery, so it does not end a program that has already outlived a fault.
-    let handler = if handler.is_fatal() && guard::has_reported_fault() { Handler::RETURN } else { handler };
+    // Freeing is a step of recovery, so it does not end a program that has just been told of a fault.
+    let handler = if handler.is_fatal() && is_recovering { Handler::RETURN } else { handler };
     wound_up.map_err(|failure| Error::from(failure).on_freed_window(handle, handler))
 }

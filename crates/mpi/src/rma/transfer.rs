@@ -241,8 +241,8 @@ pub fn compare_and_swap(
     Target { rank, displacement, count: 1, datatype, window }.access(
         Blocking,
         |window, place, element_bytes| {
-            let datatype = datatype::get(datatype)?;
-            if !datatype.is_basic() || datatype.element.is_some_and(Element::is_floating) {
+            let (is_f90_integer, datatype) = (datatype::is_f90_integer(datatype), datatype::get(datatype)?);
+            if !datatype.is_basic() && !is_f90_integer || datatype.element.is_some_and(Element::is_floating) {
                 fail!(ERR_TYPE, "only a predefined integer, logical or byte can be compared and swapped");
             }
             let update = Update {

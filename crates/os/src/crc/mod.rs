@@ -12,8 +12,6 @@ use crate::{Region, racy};
 
 /// What is packed on the stack before it is summed.
 const PART_BYTES: usize = 8 << 10;
-/// What is copied before the copy is summed, where the two cannot be fused. It stays in the cache.
-const COPIED_PART_BYTES: usize = 32 << 10;
 
 /// What a kernel does with the bytes that it sums.
 const DISCARD: u8 = 0;
@@ -53,11 +51,6 @@ impl Region {
         match (kernel, self.run(offset, bytes), to.run(to_offset, bytes)) {
             // SAFETY: both runs are checked, and the target is writable.
             (Some(kernel), Some(source), Some(target)) => unsafe { kernel(sum, source, target, bytes) },
-            (_, _, Some(_)) => (0..bytes).step_by(COPIED_PART_BYTES).fold(sum, |sum, done| {
-                let bytes = COPIED_PART_BYTES.min(bytes - done);
-                self.copy_to(offset + done, to, to_offset + done, bytes);
-                to.extend_checksum(sum, to_offset + done, bytes)
-            }),
             _ => self.sum_in_parts(sum, offset, Some((to, to_offset)), bytes),
         }
     }

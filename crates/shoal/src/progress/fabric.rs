@@ -390,6 +390,10 @@ impl SharedMemory for RealFabric {
         At(counters, offset): At<Region>,
         claim: StagingClaim,
     ) -> io::Result<Option<Staging<Region>>> {
+        let node_memory = self.node.node_memory();
+        let mut ended = (0..node_memory.locals()).filter(|&local| self.heartbeat.has_ended(local));
+        node_memory
+            .free_orphans(|| ended.all(|local| self.node.sibling(local).is_some_and(|it| it.is_gone())));
         self.staging_pool.lease(counters.slice(offset, size_of::<u64>()), claim).map(Some)
     }
 

@@ -227,6 +227,10 @@ impl NodeMemory {
         StagingPool::new(self.store.clone())
     }
 
+    pub fn free_orphans(&self, are_gone: impl FnOnce() -> bool) {
+        self.store.free_orphans(are_gone);
+    }
+
     pub fn reserve_segment(&self, bytes: usize) -> u64 {
         self.store.reserve_segment(bytes)
     }

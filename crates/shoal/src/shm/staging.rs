@@ -62,6 +62,10 @@ impl Chunks {
         self.tenants()[chunks].iter().all(take)
     }
 
+    pub fn has_any_of(&self, tenants: &Range<u64>) -> bool {
+        self.tenants().iter().any(|word| tenants.contains(&word.load(Relaxed)))
+    }
+
     /// Frees the chunks of these tenants, which nobody is using or taking.
     pub fn free(&self, tenants: Range<u64>) {
         for word in self.tenants().iter().filter(|word| tenants.contains(&word.load(Relaxed))) {
@@ -134,7 +138,8 @@ impl StagingPool {
 
     /// See [`SharedMemory::is_leased`](shoal_engine::SharedMemory::is_leased).
     pub fn is_leased(&self, claim: StagingClaim) -> bool {
-        self.store.chunks.tenants().iter().any(|word| word.load(Relaxed) == claim.key + claim.offset as u64)
+        let tenant = claim.key + claim.offset as u64;
+        self.store.chunks.has_any_of(&(tenant..tenant + 1))
     }
 
     /// The chunks of a call, unless there is no room for it.

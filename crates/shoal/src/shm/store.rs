@@ -6,10 +6,11 @@
 //! segments that everybody has detached from are used again.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -54,6 +55,8 @@ pub struct Store {
     pub body: Region,
     pub lives: OnceLock<Lives>,
     pub chunks: Chunks,
+    /// The tenants whose chunks are kept only because a process that has ended may still have a thread.
+    orphans: Mutex<Vec<Range<u64>>>,
     allocations: Region,
     backing: Backing,
     file: Checked,
@@ -80,7 +83,16 @@ impl Store {
         let file = Checked::seldom_used(file);
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
         let chunks = Chunks(head.slice(head_bytes - ALLOCATIONS_BYTES - Chunks::BYTES, Chunks::BYTES));
-        Ok(Self { head, body, lives: OnceLock::new(), chunks, allocations, backing, file })
+        Ok(Self {
+            head,
+            body,
+            lives: OnceLock::new(),
+            chunks,
+            orphans: Mutex::default(),
+            allocations,
+            backing,
+            file,
+        })
     }
 
     /// Sets a segment aside. Its key is its offset.
@@ -118,6 +130,18 @@ impl Store {
         self.backing.map(&self.file, (self.head.len() + self.body.len()) as u64, bytes)
     }
 
+    /// Frees the staging of the calls in which a process has ended, provided that all such processes `are_gone`.
+    pub fn free_orphans(&self, are_gone: impl FnOnce() -> bool) {
+        let mut orphans = self.orphans();
+        if !orphans.is_empty() && are_gone() {
+            orphans.drain(..).for_each(|tenants| self.chunks.free(tenants));
+        }
+    }
+
+    fn orphans(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
+        self.orphans.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn footprint_bytes(&self, room_bytes: usize) -> usize {
         let pages = room_bytes.div_ceil(PAGE_BYTES).max(1);
         let is_reused = matches!(self.backing, Backing::SystemV(_));
@@ -137,11 +161,14 @@ impl Store {
     }
 
     /// Nobody has the segment any more, or ever will, so no stale write can reach its next users. But a process that has
-    /// ended may have a thread that still runs, so a segment that it shared is not used again, nor is the staging of
-    /// a call that it was in.
+    /// ended may have a thread that still runs, so a segment that it shared is not used again, and the staging of
+    /// a call that it was in is [freed later](Self::free_orphans).
     fn vacate(&self, key: u64, footprint_bytes: usize, is_reusable: bool) -> io::Result<()> {
+        let tenants = key..key + footprint_bytes as u64;
         if is_reusable {
-            self.chunks.free(key..key + footprint_bytes as u64);
+            self.chunks.free(tenants);
+        } else if self.chunks.has_any_of(&tenants) {
+            self.orphans().push(tenants);
         }
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

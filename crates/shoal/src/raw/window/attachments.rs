@@ -1,6 +1,7 @@
 //! The memory that a process has in a window, by the addresses that origins use for it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use shoal_os::{Region, Runs, Shape};
 
@@ -44,18 +45,37 @@ impl Attachments {
             .or_else(|| self.find_in_several(runs))
     }
 
-    fn find_in_several(&self, runs: Runs) -> Option<Region> {
-        let mut parts = Vec::new();
-        for mut address in runs.addresses() {
-            let end = address.checked_add(runs.bytes)?;
-            while address < end {
-                let (offset, region) = self.around(address)?;
-                let bytes = (end - address).min(region.len() - offset);
-                parts.push(region.slice(offset, bytes));
-                address += bytes;
+    /// Takes the runs that lie in one region together, so that the result grows only with the number of regions.
+    fn find_in_several(&self, mut rest: Runs) -> Option<Region> {
+        let (mut parts, shape) = (Vec::new(), Shape::dense(rest.bytes));
+        while rest.count > 0 {
+            let (offset, region) = self.around(rest.address)?;
+            let mut count = 1;
+            if let Some(after_bytes) = (region.len() - offset).checked_sub(rest.bytes) {
+                let room_bytes = if rest.stride < 0 { offset } else { after_bytes };
+                count += room_bytes
+                    .checked_div(rest.stride.unsigned_abs())
+                    .unwrap_or(usize::MAX)
+                    .min(rest.count - 1);
+                parts.push(region.select(offset as isize, count, rest.stride, &shape)?);
+            } else {
+                self.add_pieces(rest.address..rest.address.checked_add(rest.bytes)?, &mut parts)?;
             }
+            rest.address = rest.address.wrapping_add_signed(rest.stride.wrapping_mul(count as isize));
+            rest.count -= count;
         }
         Some(Region::joined(parts))
+    }
+
+    /// Adds what each region has of one run.
+    fn add_pieces(&self, mut run: Range<usize>, parts: &mut Vec<Region>) -> Option<()> {
+        while !run.is_empty() {
+            let (offset, region) = self.around(run.start)?;
+            let bytes = run.len().min(region.len() - offset);
+            parts.push(region.slice(offset, bytes));
+            run.start += bytes;
+        }
+        Some(())
     }
 
     /// The region that has the byte at `address`, after that byte's offset in it.

@@ -21,7 +21,10 @@ pub enum Verb {
     /// Tries the target's lock, with a ticket for an operand. The result is a [`Refusal`](super::locks::Refusal).
     LockShared,
     LockExclusive,
+    /// Gives up the target's lock, or the wait for it.
     Unlock,
+    /// The result is the target's own [`Wait`](super::cycles::Wait).
+    TellWait,
 }
 
 #[derive(Clone, Copy, TryFromBytes, Immutable, IntoBytes)]

@@ -98,6 +98,8 @@ impl Window {
             attachments: Arc::default(),
             locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
             lazy_locks: Mutex::default(),
+            has_shown_parts: false.into(),
+            wait: Arc::default(),
             accumulating: Mutex::default(),
         };
         window.open();
@@ -113,8 +115,9 @@ impl Window {
             self.attach(0, part.clone());
         }
         let server = self.is_served.then(|| -> Box<dyn Server<Region>> {
-            let (attachments, locks) = (self.attachments.clone(), self.locks.clone());
-            Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, local })
+            let (attachments, locks, wait) =
+                (self.attachments.clone(), self.locks.clone(), self.wait.clone());
+            Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, wait, local })
         });
         self.comm.runtime.with(|engine| engine.open_window(self.comm.comm, server, self.status.clone()));
     }

@@ -1,28 +1,23 @@
 //! Taking and giving up [locks](super::locks). Those of this node are in shared memory. One on another node is tried by its
 //! target, again and again if need be.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use shoal_engine::{Sequel, Tag, WindowMessage};
 use shoal_os::Region;
 use shoal_plan::Rank;
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
+use super::Window;
 use super::command::{Command, Verb};
+use super::cycles::{Cycle, RETRY_PERIOD, Waiting};
 use super::locks::{Access, Refusal};
-use super::{Window, locked};
 use crate::raw::action::whole;
 use crate::raw::{Action, Comm, Request, Result};
 
-/// The pause before the next try is this fraction of the time waited so far, up to a limit.
+/// The pause before the next try is this fraction of the time waited so far, up to [`RETRY_PERIOD`].
 const PAUSE_DIVISOR: u32 = 8;
-const LONGEST_PAUSE: Duration = Duration::from_millis(20);
-
-/// While all targets are locked: the attempts on those of other nodes. Threads with the same target share one.
-pub type LazyLocks = Option<BTreeMap<Rank, Arc<OnceLock<Result<()>>>>>;
 
 /// Waiting for a lock fails if its holder fails or drops the window. What such a rank was writing may be half done, so its
 /// locks are never given to another.
@@ -31,7 +26,8 @@ impl Window {
     pub fn lock(&self, target: Rank, access: Access) -> Result<()> {
         match self.local(target) {
             Some(local) => self.lock_on_node(local..local + 1, access),
-            None => self.lock_afar(target, access),
+            // A wait may fail while the window does not. Its ticket would then keep others from the lock.
+            None => self.lock_afar(target, access).inspect_err(|_| _ = self.unlock(target)),
         }
     }
 
@@ -43,33 +39,6 @@ impl Window {
         }
     }
 
-    /// Takes a shared lock of every target: those of this node at once, and any other [when needed](Self::lock_lazily).
-    pub fn lock_all(&self) -> Result<()> {
-        self.lock_on_node(0..self.neighbours.len(), Access::Shared)?;
-        *locked(&self.lazy_locks) = Some(BTreeMap::new());
-        Ok(())
-    }
-
-    /// Must come before each access to `target` while [all are locked](Self::lock_all).
-    #[inline]
-    pub fn lock_lazily(&self, target: Rank) -> Result<()> {
-        if self.local(target).is_some() {
-            return Ok(());
-        }
-        let attempt =
-            locked(&self.lazy_locks).as_mut().map(|attempts| attempts.entry(target).or_default().clone());
-        attempt
-            .map_or(Ok(()), |attempt| attempt.get_or_init(|| self.lock_afar(target, Access::Shared)).clone())
-    }
-
-    /// Completes all accesses, and undoes [`lock_all`](Self::lock_all).
-    pub fn unlock_all(&self) -> Result<()> {
-        let attempts = locked(&self.lazy_locks).take().unwrap_or_default();
-        let taken = attempts.iter().filter(|(_, attempt)| attempt.get() == Some(&Ok(())));
-        let afar = self.unlock_afar(self.comm.side(), taken.map(|(&target, _)| target));
-        afar.and(self.unlock_on_node(self.comm.side(), 0..self.neighbours.len()))
-    }
-
     /// Runs `act` under the second lock of `target`, which must be on this node. It guards elements that are too wide for atomics.
     pub(super) fn with_accumulate_lock(&self, target: Rank, act: impl FnOnce()) -> Result<()> {
         let lock = self.neighbours.len() + self.local(target).expect("its part is mapped");
@@ -79,49 +48,81 @@ impl Window {
         Ok(())
     }
 
-    fn lock_on_node(&self, locks: Range<usize>, access: Access) -> Result<()> {
-        let (mut bid, mut crowd) = (self.locks.bid(locks, access), None);
+    pub(super) fn lock_on_node(&self, locks: Range<usize>, access: Access) -> Result<()> {
+        let (mut bid, mut crowd, mut waiting) = (self.locks.bid(locks, access), None, None);
+        let mut watch = None::<Watch>;
         loop {
             self.comm.runtime.with(|engine| engine.check_window(self.comm.comm, "locking a window"))?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
-            let is_crowded = || self.locks.has_several_readers(obstacle.target);
-            if is_crowded() {
+            let refusal = bid.refusal(obstacle);
+            if refusal.has_several_readers() {
                 crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
             }
-            Watch::new(&self.comm, Some(obstacle.rank))
-                .wait_until(|| bid.is_clear_of(obstacle) || crowd.is_none() && is_crowded())?;
+            // Nobody waits while it holds an accumulate lock, so those are in no cycle.
+            if let Some(neighbour) = self.neighbours.get(obstacle.target) {
+                waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(neighbour.rank, refusal);
+            }
+            watch.take_if(|watch| watch.rank != Some(obstacle.rank));
+            let next_try = Instant::now() + RETRY_PERIOD;
+            watch
+                .get_or_insert_with(|| Watch::new(&self.comm, Some(obstacle.rank)))
+                .wait_until(|| bid.is_clear_of(obstacle) || Instant::now() >= next_try)?;
         }
     }
 
     /// The locks are kept if an access may be half done. Nobody waits for them, since the window has failed.
-    fn unlock_on_node(&self, targets: Range<Rank>, locks: Range<usize>) -> Result<()> {
+    pub(super) fn unlock_on_node(&self, targets: Range<Rank>, locks: Range<usize>) -> Result<()> {
         self.flush(targets).inspect(|()| self.locks.unlock(locks))
     }
 
     fn lock_afar(&self, target: Rank, access: Access) -> Result<()> {
-        let command =
-            Command::new(if access == Access::Shared { Verb::LockShared } else { Verb::LockExclusive });
-        let (mut refusal, reply) = (Refusal::default(), Region::zeroed(size_of::<Refusal>()));
+        let verb = if access == Access::Shared { Verb::LockShared } else { Verb::LockExclusive };
+        let (mut refusal, mut waiting) = (Refusal::default(), None);
         let (start, mut watch, mut crowd) = (Instant::now(), None::<Watch>, None);
         loop {
-            let head = [command.as_bytes(), refusal.ticket.as_bytes()];
-            self.send(target, &head, Default::default(), Sequel::Reply(whole(reply.clone())))?;
-            self.flush(target..target + 1)?;
-            reply.read(0, refusal.as_mut_bytes());
+            refusal = self.ask(target, verb, refusal.ticket.as_bytes())?;
             let Some(rank) = refusal.obstacle() else { return Ok(()) };
+            let waiting = waiting.get_or_insert_with(|| Waiting::new(self));
+            waiting.note_refusal(target, refusal);
+            match waiting.find_cycle()? {
+                Some(Cycle::Possible) => self.yield_unused_locks(),
+                Some(Cycle::Certain(holder)) => {
+                    self.comm.runtime.with(|engine| engine.fail_window_for_cycle(self.comm.comm, holder));
+                }
+                None => {}
+            }
             if refusal.has_several_readers() {
                 crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
             }
             watch.take_if(|watch| watch.rank != Some(rank));
-            let next_try = Instant::now() + (start.elapsed() / PAUSE_DIVISOR).min(LONGEST_PAUSE);
+            let next_try = Instant::now() + (start.elapsed() / PAUSE_DIVISOR).min(RETRY_PERIOD);
             watch
                 .get_or_insert_with(|| Watch::new(&self.comm, Some(rank)))
                 .wait_until(|| Instant::now() >= next_try)?;
         }
     }
 
+    /// Gives `target` one command, and waits for its result.
+    pub(super) fn ask<T: FromBytes + IntoBytes>(
+        &self,
+        target: Rank,
+        verb: Verb,
+        operand: &[u8],
+    ) -> Result<T> {
+        let (mut result, reply) = (T::new_zeroed(), Region::zeroed(size_of::<T>()));
+        let sequel = Sequel::Reply(whole(reply.clone()));
+        self.send(target, &[Command::new(verb).as_bytes(), operand], Default::default(), sequel)?;
+        self.flush(target..target + 1)?;
+        reply.read(0, result.as_mut_bytes());
+        Ok(result)
+    }
+
     /// A target carries out commands in order, so only the messages of gets and long puts need to end first.
-    fn unlock_afar(&self, targets: Range<Rank>, locks: impl IntoIterator<Item = Rank>) -> Result<()> {
+    pub(super) fn unlock_afar(
+        &self,
+        targets: Range<Rank>,
+        locks: impl IntoIterator<Item = Rank>,
+    ) -> Result<()> {
         self.flush_local(targets.clone())?;
         for target in locks {
             let reply = Sequel::Reply(whole(Region::default()));

@@ -69,12 +69,16 @@ impl Locks {
         bid.ticket = Ticket(ticket);
         let Err(obstacle) = bid.try_lock() else { return Refusal::default() };
         bid.show_ticket();
+        let refusal = bid.refusal(obstacle);
         // Taken out of the bid, the ticket stays on show.
-        Refusal {
-            obstacle: name(obstacle.rank),
-            has_several_readers: self.has_several_readers(target).into(),
-            ticket: std::mem::replace(&mut bid.ticket, Ticket::NONE).0,
-        }
+        bid.ticket = Ticket::NONE;
+        refusal
+    }
+
+    /// Takes back any ticket that [`try_once`](Self::try_once) has left on show.
+    pub fn withdraw(&self, target: usize) {
+        let if_own = |shown| (Ticket(shown).rank() == self.me).then_some(Ticket::NONE.0);
+        let _ = self.word(target, TICKET).fetch_update(SeqCst, SeqCst, if_own);
     }
 
     pub fn bid(&self, targets: Range<Rank>, access: Access) -> Bid<'_> {
@@ -106,11 +110,15 @@ impl Locks {
             self.readers(target, word).fetch_or(bit, SeqCst);
             return named(self.writer(target).load(SeqCst));
         }
-        let reader = |word| bitmap::ones(word, self.readers(target, word).load(SeqCst)).next();
         match self.writer(target).compare_exchange(0, name(self.me), SeqCst, SeqCst) {
-            Ok(_) => (0..bitmap::words(self.ranks)).find_map(reader),
+            Ok(_) => self.first_reader(target),
             Err(other) => named(other),
         }
+    }
+
+    fn first_reader(&self, target: Rank) -> Option<Rank> {
+        let reader = |word| bitmap::ones(word, self.readers(target, word).load(SeqCst)).next();
+        (0..bitmap::words(self.ranks)).find_map(reader)
     }
 
     fn writer(&self, target: Rank) -> &AtomicU64 {
@@ -127,10 +135,11 @@ impl Locks {
 }
 
 /// The answer to an attempt from another node. All zeroes means that it has succeeded.
-#[derive(Default, FromBytes, Immutable, IntoBytes)]
+#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 pub struct Refusal {
     obstacle: u64,
+    holder: u64,
     has_several_readers: u64,
     pub ticket: u64,
 }
@@ -144,6 +153,11 @@ impl Refusal {
     /// The rank that is in the way.
     pub fn obstacle(&self) -> Option<Rank> {
         named(self.obstacle)
+    }
+
+    /// A rank whose mark conflicts. The one that is in the way may only have waited longer.
+    pub fn holder(&self) -> Option<Rank> {
+        named(self.holder)
     }
 }
 
@@ -176,6 +190,16 @@ impl Bid<'_> {
             self.ticket = Ticket::new(self.locks.me);
         }
         Err(obstacle)
+    }
+
+    pub fn refusal(&self, Obstacle { target, rank }: Obstacle) -> Refusal {
+        let reader = self.locks.first_reader(target).filter(|_| self.access == Access::Exclusive);
+        Refusal {
+            obstacle: name(rank),
+            holder: reader.map_or_else(|| self.locks.writer(target).load(SeqCst), name),
+            has_several_readers: self.locks.has_several_readers(target).into(),
+            ticket: self.ticket.0,
+        }
     }
 
     /// Also shows this rank's ticket wherever there is no older one.

@@ -10,6 +10,8 @@
 mod attachments;
 mod command;
 mod create;
+mod cycles;
+mod lock_all;
 mod locking;
 mod locks;
 mod neighbour;
@@ -18,7 +20,7 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::{self, Ordering::SeqCst};
+use std::sync::atomic::{self, AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::{Purpose, WindowMessage, WindowStatus};
@@ -27,7 +29,7 @@ use shoal_plan::Rank;
 
 use self::attachments::Attachments;
 pub use self::create::Share;
-use self::locking::LazyLocks;
+use self::lock_all::LazyLocks;
 pub use self::locks::Access;
 use self::locks::Locks;
 use self::neighbour::Neighbour;
@@ -103,6 +105,9 @@ pub struct Window {
     attachments: Arc<Mutex<Attachments>>,
     locks: Locks,
     lazy_locks: Mutex<LazyLocks>,
+    /// Whether the program has the address of another rank's part, and so may use that unseen.
+    has_shown_parts: AtomicBool,
+    wait: Arc<Mutex<cycles::Wait>>,
     /// Held by the thread that has an accumulate lock, since locks know only ranks.
     accumulating: Mutex<()>,
 }
@@ -165,6 +170,7 @@ impl Window {
     /// this, since the requests of a failed window end without telling anybody.
     fn check_intact(&self) -> Result<()> {
         let mut engine = self.comm.runtime.lock_engine();
+        engine.watch_window(self.comm.comm);
         let result = engine
             .check_membership_if_open(self.comm.comm)
             .and_then(|()| engine.check_window(self.comm.comm, "synchronizing a window"));

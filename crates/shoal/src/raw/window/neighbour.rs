@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, fence};
 use shoal_os::{Peer, Region};
 use shoal_plan::Rank;
 
+use super::lock_all::Claim;
 use crate::shm::Withdrawal;
 
 /// A rank of this node, which may be this one.
@@ -13,6 +14,7 @@ pub struct Neighbour {
     pub rank: Rank,
     /// Its part, if this process has that mapped.
     pub part: Option<Region>,
+    pub claim: Claim,
     /// Its process, if single copy is on.
     peer: Option<(Peer, Withdrawal)>,
     /// A word in shared memory with the [name](Region::name) of its part, for as long as that may be read by single copy.
@@ -24,7 +26,7 @@ impl Neighbour {
     pub const NAME_BYTES: usize = size_of::<u64>();
 
     pub fn new(rank: Rank, part: Option<Region>, peer: Option<(Peer, Withdrawal)>, name: Region) -> Self {
-        Self { rank, part, peer, name, is_unreadable: AtomicBool::new(false) }
+        Self { rank, part, claim: Claim::default(), peer, name, is_unreadable: AtomicBool::new(false) }
     }
 
     /// For this rank itself: lets the others read its part.

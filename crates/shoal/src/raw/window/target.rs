@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use super::attachments::Attachments;
 use super::command::{Command, Stretch, Verb};
+use super::cycles::Wait;
 use super::locked;
 use super::locks::{Access, Locks};
 use crate::raw::action::whole;
@@ -18,6 +19,7 @@ pub struct Target {
     /// Whether the node's other ranks accumulate in this memory themselves.
     pub is_shared: bool,
     pub locks: Locks,
+    pub wait: Arc<Mutex<Wait>>,
     /// This rank's number on its node, which is that of its lock.
     pub local: usize,
 }
@@ -51,7 +53,12 @@ impl Target {
             Verb::Accumulate | Verb::GetAccumulate => return Some(self.accumulate(&command, batch, &memory)),
             Verb::LockShared => return Some(self.try_lock(origin, Access::Shared, batch.read())),
             Verb::LockExclusive => return Some(self.try_lock(origin, Access::Exclusive, batch.read())),
-            Verb::Unlock => self.locks.on_behalf_of(origin).unlock(self.local..self.local + 1),
+            Verb::Unlock => {
+                let locks = self.locks.on_behalf_of(origin);
+                locks.withdraw(self.local);
+                locks.unlock(self.local..self.local + 1);
+            }
+            Verb::TellWait => return Some(result_of(locked(&self.wait).as_bytes())),
         }
         Some(Region::default())
     }
@@ -84,11 +91,14 @@ impl Target {
     }
 
     fn try_lock(&self, origin: Rank, access: Access, ticket: u64) -> Region {
-        let refusal = self.locks.on_behalf_of(origin).try_once(self.local, access, ticket);
-        let result = Region::zeroed(size_of_val(&refusal));
-        result.write(0, refusal.as_bytes());
-        result
+        result_of(self.locks.on_behalf_of(origin).try_once(self.local, access, ticket).as_bytes())
     }
+}
+
+fn result_of(bytes: &[u8]) -> Region {
+    let result = Region::zeroed(bytes.len());
+    result.write(0, bytes);
+    result
 }
 
 /// What is left of a batch.
