@@ -202,11 +202,12 @@ impl Typemap {
     pub fn span(&self, count: usize) -> Range<isize> {
         let (data_start, extent_bytes) = (self.true_lower_bound(), self.extent_bytes());
         let data_end = data_start + self.true_extent_bytes();
-        let padding = |bytes: isize| bytes.clamp(0, extent_bytes.abs());
-        let start = data_start - padding(data_start - self.lower_bound());
-        let end = data_end + padding(self.lower_bound() + extent_bytes - data_end);
-        let last_bytes = (count as isize - 1) * extent_bytes;
-        start + last_bytes.min(0)..end + last_bytes.max(0)
+        let padding =
+            |from: isize, to: isize| to.saturating_sub(from).clamp(0, extent_bytes.saturating_abs());
+        let start = data_start - padding(self.lower_bound(), data_start);
+        let end = data_end + padding(data_end, self.lower_bound() + extent_bytes);
+        let last_bytes = (count as isize - 1).saturating_mul(extent_bytes);
+        start.saturating_add(last_bytes.min(0))..end.saturating_add(last_bytes.max(0))
     }
 }
 

@@ -129,7 +129,7 @@ impl Profile {
                     if let Some(entry) =
                         self.running.remove(&request.serial()).filter(|entry| entry.is_background)
                     {
-                        let time_ns = at.as_nanos() as u64 - self.origin_ns - entry.start_ns;
+                        let time_ns = (at.as_nanos() as u64).saturating_sub(self.origin_ns + entry.start_ns);
                         self.draw(entry, time_ns);
                         self.add_to_series(entry, time_ns);
                     }
