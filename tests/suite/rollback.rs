@@ -53,6 +53,74 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused() {
+    for way in ["message", "fence", "table"] {
+        assert_recovered(&Site::new().run(&format!("WAY={way} VICTIMS=2"), "ordered_access"));
+    }
+}
+
+#[test]
+fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
+    let site = Site::new();
+    std::fs::write(site.path("forcing"), "123456789").unwrap();
+    assert_failed(&site.run("VICTIMS=2", "kept_records"), "a read has found nothing");
+}
+
+#[test]
+fn ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two() {
+    assert_failed(&Site::new().run("VICTIMS=2", "seed_of_each_pass"), "the first value of `seed` differs");
+}
+
+#[test]
+fn a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares() {
+    assert_failed(&Site::new().run("VICTIMS=0", "call_on_a_thread"), "another thread or an OpenMP region");
+    assert_finished(&Site::new().run("", "call_on_a_thread"));
+}
+
+#[test]
+fn a_send_outlives_the_failure_of_pythons_sendrecv() {
+    let script = repository().join("tests/programs/shift.py");
+    let job = Program::at(built("python/bin/python", "make mpi4py")).job(&format!("-B {}", script.display()));
+    assert_eq!(job.layout("3x1").run().value("whole"), "True");
+}
+
+#[test]
+fn a_name_that_had_a_count_of_0_restores_nothing_after_a_recovery() {
+    outlives_a_crash("seasonal_array");
+}
+
+#[test]
+fn a_spares_late_array_goes_back_to_its_first_value_with_the_disk() {
+    let site = Site::new();
+    let run = site
+        .job("VICTIMS=2 SHOAL_CHECKPOINT_INTERVAL=1h", &Program::test("rollback"), "late_array_of_a_spare")
+        .layout("4x1")
+        .options("--spares 3")
+        .run();
+    assert!(run.status.success() && run.stderr.contains("checkpoint 1 is read"), "{run}");
+}
+
+#[test]
+fn a_commit_waits_for_a_stream_that_another_thread_has_locked() {
+    assert_finished(&Site::new().run("", "stream_of_a_thread"));
+}
+
+#[test]
+fn a_partition_that_is_not_ready_holds_up_no_recovery() {
+    outlives_a_crash("unready_partition");
+}
+
+#[test]
+fn a_fault_that_is_returned_cancels_no_receive_from_oneself() {
+    outlives_a_crash("own_message_beside_a_fault");
+}
+
+#[test]
+fn an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it() {
+    outlives_a_crash("own_agreement");
+}
+
+#[test]
 fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
     assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
 }

@@ -18,6 +18,7 @@ use crate::background::Queue;
 use crate::consensus::{Consensus, NOTHING};
 use crate::disk::{Disk, Mode};
 use crate::error::{Error, Result, fail};
+use crate::fence::retry_while_in_use;
 use crate::hints::{Hints, Tuning};
 use crate::sidecar::{SharedPointer, Sidecar};
 use crate::view::{Representation, View};
@@ -57,7 +58,10 @@ impl File {
         let own_part = self.save(self.comm.rank() == 0).and_then(|()| self.check_closing());
         let saved = consensus.check(own_part).and_then(|()| self.check_shared_pointer(&consensus));
         let removed = self.on_first_rank(&consensus, || {
-            self.sidecar.remove(&self.disk);
+            match saved {
+                Ok(()) => self.sidecar.remove(&self.disk),
+                Err(_) => self.sidecar.remove_after_finalizing(),
+            }
             if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
         saved.and(removed)
@@ -66,7 +70,7 @@ impl File {
     /// Collective. What any rank has written survives a loss of power once this has succeeded.
     pub fn sync(&self) -> Result {
         let consensus = self.begin("sync");
-        consensus.check(self.sync_own_part(self.comm.rank() == 0))?;
+        consensus.check(self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh()))?;
         self.check_shared_pointer(&consensus)
     }
 
@@ -122,7 +126,10 @@ impl File {
 
     /// Its size in bytes.
     pub fn size(&self) -> Result<u64> {
-        let _turn = self.take_turn()?;
+        let _turn = self
+            .takes_turns()
+            .then(|| self.sidecar.lock_despite_failures(&self.comm, &self.disk))
+            .transpose()?;
         Ok(self.disk.metadata()?.len())
     }
 
@@ -138,12 +145,19 @@ impl File {
 
     fn resize(&self, call: (&str, u64), change: fn(&Disk, u64) -> Result) -> Result {
         let consensus = self.begin(call);
-        consensus.check(self.check_writable().and_then(|()| self.check_seekable()))?;
-        self.on_first_rank(&consensus, || {
-            let _lock = self.disk.fence(&self.comm).enter()?;
-            self.comm.await_lease("resizing a file")?;
-            change(&self.disk, call.1)
-        })
+        let fence = self.disk.fence(&self.comm);
+        let stand_in =
+            |()| (self.comm.rank() == 0).then(|| retry_while_in_use(|| fence.stand_in())).transpose();
+        let held =
+            consensus.check(self.check_writable().and_then(|()| self.check_seekable()).and_then(stand_in));
+        let changed = held.and_then(|_held| {
+            self.on_first_rank(&consensus, || {
+                let _lock = fence.enter()?;
+                self.comm.await_lease("resizing a file")?;
+                change(&self.disk, call.1)
+            })
+        });
+        changed.inspect_err(|error| fence.note_failed_call(error))
     }
 
     /// Collective. Sets the view and rewinds both pointers. With no `displacement`, it starts at the shared pointer.

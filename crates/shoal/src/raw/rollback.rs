@@ -6,18 +6,26 @@ use shoal_engine::Backlog;
 
 use super::{Act, Action, Comm, Job, Request, Result};
 
-static LAST_WORK: Mutex<Option<Box<dyn FnOnce() + Send>>> = Mutex::new(None);
+static LAST_WORK: Mutex<Vec<Box<dyn FnOnce() + Send>>> = Mutex::new(Vec::new());
 
 /// For a process that has finalized with success.
 pub(super) fn run_last_work() {
-    if let Some(work) = LAST_WORK.lock().expect("nothing panics under it").take() {
+    for work in LAST_WORK.lock().expect("nothing panics under it").drain(..) {
         work();
     }
 }
 
+/// Has `work` done if this process finalizes with success.
+pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
+    LAST_WORK.lock().expect("nothing panics under it").push(work);
+}
+
 impl Job {
-    pub(crate) fn after_finalizing(&self, work: Box<dyn FnOnce() + Send>) {
-        *LAST_WORK.lock().expect("nothing panics under it") = Some(work);
+    /// Whether the job has had spares, or may get some.
+    pub fn expects_spares(&self) -> bool {
+        self.runtime.with(|engine| {
+            engine.config().spares > 0 || engine.world().is_some_and(|world| engine.vacancies(world) > 0)
+        })
     }
 
     /// Revokes every communicator that this process shares with another.
@@ -29,6 +37,13 @@ impl Job {
     pub fn discard(&self, request: Request) {
         if let Some(request) = request.0 {
             self.runtime.with(|engine| engine.detach(request));
+        }
+    }
+
+    /// If `request` is a partitioned send that has yet to leave, has it fail instead.
+    pub fn abandon_partitioned_send(&self, request: Request) {
+        if let Some(request) = request.0 {
+            self.runtime.with(|engine| engine.abandon_partitioned_send(request));
         }
     }
 
@@ -57,6 +72,20 @@ impl Job {
 }
 
 impl Comm {
+    /// The same on all its members, and on no other communicator.
+    pub fn number(&self) -> u64 {
+        self.comm.to_bits()
+    }
+
+    pub(crate) fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
+        let runtime = std::sync::Arc::downgrade(&self.runtime);
+        *crate::error::reaction() = Some(Box::new(move |failure| {
+            if let Some(runtime) = runtime.upgrade().filter(|_| is_fault(failure)) {
+                runtime.with(|engine| engine.revoke_all());
+            }
+        }));
+    }
+
     pub(crate) fn vacancies(&self) -> usize {
         self.runtime.poll(|engine| engine.vacancies(self.comm))
     }
