@@ -92,6 +92,9 @@ static void tickets_after_being_left_out(void) {
         tell(0, getpid());
         raise(SIGSTOP);
         while (!is_woken) {}
+        MPI_Request get;
+        CHECK(!argument || MPI_Rget(&(long){0}, 1, MPI_LONG, 0, 0, 1, MPI_LONG, window, &get) || MPI_Wait(&get, MPI_STATUS_IGNORE),
+              "a rank that was left out has read the window");
         CHECK(MPI_Fetch_and_op(&(long){1}, &(long){0}, MPI_LONG, 0, 0, MPI_SUM, window) || MPI_Win_flush(0, window),
               "a rank that was left out has drawn a ticket");
     } else {

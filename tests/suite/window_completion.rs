@@ -110,3 +110,8 @@ fn a_fault_from_before_a_window_was_made_does_not_excuse_its_failure() {
     let run = run("1x3", "free_after_a_second_crash");
     assert!(run.stderr.contains("MPI_Win_free") && !run.stdout.contains("went on"), "{run}");
 }
+
+#[test]
+fn the_first_get_with_a_request_of_a_rank_that_was_left_out_fails() {
+    assert_eq!(run("1x3", "tickets_after_being_left_out 1").assert_passed_with_status(1), 3);
+}

@@ -109,7 +109,7 @@ pub fn put(
     {
         let data = datatype.input(origin, count)?;
         data.copy_to(0, part, offset, data.len());
-        return mode.perform(window, None, || Ok(()));
+        return mode.perform(window, Some(rank as Rank), || Ok(()));
     }
     target.access(mode, move |window, place, bytes| {
         let data = datatype::get_for(origin_count, origin_type)?.input(origin, origin_count)?;
@@ -135,7 +135,7 @@ pub fn get(
     {
         let space = datatype.output(origin, count)?;
         part.copy_to(offset, &space, 0, space.len());
-        return mode.perform(window, None, || Ok(()));
+        return mode.perform(window, Some(rank as Rank), || Ok(()));
     }
     target.access(mode, move |window, place, bytes| {
         let space = datatype::get_for(origin_count, origin_type)?.output(origin, origin_count)?;
