@@ -109,7 +109,7 @@ pub fn put(
     {
         let data = datatype.input(origin, count)?;
         data.copy_to(0, part, offset, data.len());
-        return mode.perform(window, None, || Ok(()));
+        return mode.perform(window, Some(rank as Rank), || Ok(()));
     }
     target.access(mode, move |window, place, bytes| {
         let data = datatype::get_for(origin_count, origin_type)?.input(origin, origin_count)?;
@@ -135,7 +135,7 @@ pub fn get(
     {
         let space = datatype.output(origin, count)?;
         part.copy_to(offset, &space, 0, space.len());
-        return mode.perform(window, None, || Ok(()));
+        return mode.perform(window, Some(rank as Rank), || Ok(()));
     }
     target.access(mode, move |window, place, bytes| {
         let space = datatype::get_for(origin_count, origin_type)?.output(origin, origin_count)?;
@@ -241,8 +241,8 @@ pub fn compare_and_swap(
     Target { rank, displacement, count: 1, datatype, window }.access(
         Blocking,
         |window, place, element_bytes| {
-            let datatype = datatype::get(datatype)?;
-            if !datatype.is_basic() || datatype.element.is_some_and(Element::is_floating) {
+            let (is_f90_integer, datatype) = (datatype::is_f90_integer(datatype), datatype::get(datatype)?);
+            if !datatype.is_basic() && !is_f90_integer || datatype.element.is_some_and(Element::is_floating) {
                 fail!(ERR_TYPE, "only a predefined integer, logical or byte can be compared and swapped");
             }
             let update = Update {
