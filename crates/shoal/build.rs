@@ -8,7 +8,8 @@ use std::path::Path;
 use std::{fs, io};
 
 /// The crates whose code decides what one process expects of another.
-const CRATES: [&str; 7] = ["engine", "io", "mpi", "os", "plan", "shoal", "transport"];
+const CRATES: [&str; 10] =
+    ["checkpoint", "engine", "io", "mpi", "os", "plan", "pmi", "report", "shoal", "transport"];
 
 fn main() -> io::Result<()> {
     let mut hasher = DefaultHasher::new();

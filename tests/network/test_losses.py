@@ -78,6 +78,14 @@ class Losses(JobTest):
         verdict = self.verdict(lambda network: network.black_hole([2], [0, 1, 3], "numgen random mod 100 < 2"))
         self.assertRegex(verdict, r"^LOSSY LINK: \d+ packets were lost between host2 and the other nodes")
 
+    def test_status_does_not_blame_a_host_that_only_it_cannot_reach(self) -> None:
+        def fault(network: rig.Network) -> None:
+            network.black_hole([0], [2])
+            time.sleep(ERROR_S)
+
+        verdict = self.verdict(fault)
+        self.assertNotIn("does not answer", verdict)
+
     def test_a_datagram_that_comes_after_its_copy_is_not_called_lost(self) -> None:
         self.assertNotIn("LOSSY", self.verdict(lambda network: network.shuffle(["udp"], 5, 1, passes_originals=False)))
 

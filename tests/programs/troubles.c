@@ -1,6 +1,8 @@
 /* Jobs with something wrong with them, for `shoal status` to find. Each says when its trouble has begun. */
 #include "check.h"
 
+#include <signal.h>
+
 enum { CULPRIT = 613, WARM_STEPS = 10 };
 
 static void announce(void) {
@@ -34,14 +36,57 @@ static void late(void) {
     }
 }
 
-/* Nothing is wrong until the test stops the even ranks. */
-static void stoppable(void) {
+static void offer_even_ranks(void) {
     int pids[size];
     MPI_Gather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, 0, WORLD);
     for (int even = 0; rank == 0 && even < size; even += 2)
         printf("stop %d\n", pids[even]);
-    for (announce();; usleep(1000))
+    announce();
+}
+
+/* Nothing is wrong until the test stops the even ranks. */
+static void stoppable(void) {
+    for (offer_even_ranks();; usleep(1000))
         step(WORLD);
+}
+
+/* Rank 1 waits for SIGUSR2 before it finalizes. With an argument, the others wait for it in a barrier. */
+static void gated(void) {
+    sigset_t gate;
+    sigemptyset(&gate);
+    sigaddset(&gate, SIGUSR2);
+    sigprocmask(SIG_BLOCK, &gate, NULL);
+    offer_even_ranks();
+    if (rank == 1)
+        sigwait(&gate, &(int){0});
+    if (argument)
+        MPI_Barrier(WORLD);
+}
+
+/* Rank 1 waits for rank 0, whose wait rank 2 could end. The argument is the place of the barrier in the list. */
+static void waits_for_either(void) {
+    MPI_Comm pair;
+    MPI_Request requests[2];
+    int partner = argument ? 2 : 1;
+    MPI_Comm_split(WORLD, rank == 0 || rank == partner, rank, &pair);
+    announce();
+    if (rank == 1)
+        MPI_Recv(NULL, 0, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    while (rank == 2)
+        pause();
+    MPI_Irecv(NULL, 0, MPI_BYTE, 3 - partner, 0, WORLD, &requests[!argument]);
+    MPI_Ibarrier(pair, &requests[argument]);
+    MPI_Waitany(2, requests, &(int){0}, MPI_STATUS_IGNORE);
+}
+
+/* The even ranks each wait for any other even one. */
+static void wildcards(void) {
+    MPI_Comm half;
+    MPI_Comm_split(WORLD, rank % 2, rank, &half);
+    announce();
+    if (rank % 2 == 0)
+        MPI_Recv(NULL, 0, MPI_BYTE, MPI_ANY_SOURCE, 0, half, MPI_STATUS_IGNORE);
+    MPI_Barrier(WORLD);
 }
 
 /* The culprit is in a collective of the odd ranks, who are all in one of the world. */
@@ -151,6 +196,7 @@ static void bereaved(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
                           CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved),
-                          CASE(deadlocked), CASE(late_halos), CASE(stoppable)};
+                          CASE(deadlocked), CASE(late_halos), CASE(stoppable), CASE(gated), CASE(waits_for_either),
+                          CASE(wildcards)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

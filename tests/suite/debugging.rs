@@ -91,6 +91,12 @@ fn finalizing_warns_only_of_a_forgotten_request_or_message() {
     assert_eq!(mistake("begin").layout("2x2").run().stderr, "");
 }
 
+fn signal_two_ranks(job: &Running, signal: Signal) {
+    let printed = job.printed();
+    let pids = printed.lines().filter_map(|line| Pid::from_raw(line.strip_prefix("stop ")?.parse().ok()?));
+    assert_eq!(pids.filter(|&pid| kill_process(pid, signal).is_ok()).count(), 2, "{printed}");
+}
+
 /// Rank 0 has a neighbour, and rank 2 is a whole node.
 #[test]
 fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {
@@ -99,12 +105,7 @@ fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {
         .layout("2,1,1")
         .out_of_turn(Duration::from_secs(60))
         .start("troubled");
-    let signal = |signal| {
-        let printed = job.printed();
-        let pids =
-            printed.lines().filter_map(|line| Pid::from_raw(line.strip_prefix("stop ")?.parse().ok()?));
-        assert_eq!(pids.filter(|&pid| kill_process(pid, signal).is_ok()).count(), 2, "{printed}");
-    };
+    let signal = |signal| signal_two_ranks(&job, signal);
     assert!(shoal("suspend-timeouts 16s", &job).contains("suspended for 16s"));
     signal(Signal::STOP);
     sleep(Duration::from_secs(11));
@@ -120,4 +121,91 @@ fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {
 fn timeouts_can_be_suspended_in_a_job_that_has_room_for_new_nodes() {
     let job = Program::test("troubles").job("stoppable").layout("2x1").options("--respawn").start("troubled");
     assert!(shoal("suspend-timeouts 1m", &job).contains("suspended for 1m"));
+}
+
+fn troubled(case: &str, layout: &str) -> Job {
+    Program::test("troubles").job(case).layout(layout).out_of_turn(Duration::from_secs(60))
+}
+
+#[test]
+fn a_suspension_can_be_extended_while_whole_nodes_are_stopped() {
+    let job = troubled("stoppable", "3x1").start("troubled");
+    shoal("suspend-timeouts 9s", &job);
+    signal_two_ranks(&job, Signal::STOP);
+    assert!(shoal("suspend-timeouts 1h", &job).contains("suspended for 1h"));
+    sleep(Duration::from_secs(8));
+    signal_two_ranks(&job, Signal::CONT);
+    sleep(Duration::from_secs(2));
+    assert!(!job.printed().contains("failed"), "{}", job.printed());
+}
+
+#[test]
+fn a_deadline_applies_only_once_a_suspension_has_ended() {
+    let job = troubled("gated 1", "2,1").env("SHOAL_DEADLINE", "6s").start("troubled");
+    shoal("suspend-timeouts 1h", &job);
+    sleep(Duration::from_secs(10));
+    assert!(!job.printed().contains("failed"), "{}", job.printed());
+    shoal("suspend-timeouts 0s", &job);
+    sleep(Duration::from_secs(10));
+    assert!(job.printed().contains("did not turn up"), "{}", job.printed());
+}
+
+/// The spare that is killed is respawned as a node of its own.
+#[test]
+fn a_suspension_reaches_nodes_that_have_joined() {
+    let job = troubled("stoppable", "3x1")
+        .options("--spares 1 --respawn --fault kill:rank=3@1s")
+        .start("have joined");
+    sleep(Duration::from_secs(2));
+    shoal("suspend-timeouts 1h", &job);
+    shoal("suspend-timeouts 0s", &job);
+    let newest = output(Command::new("pgrep").args(["--newest", "--parent", &proxy_of(&job)]));
+    kill_process(Pid::from_raw(newest.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    let mut again = Command::new(built("prefix/bin/shoal", "make"));
+    let again = again.args(["suspend-timeouts", "1h", &job.pid().to_string()]).output().unwrap();
+    assert!(String::from_utf8_lossy(&again.stderr).contains("node3 does not answer"), "{again:?}");
+}
+
+fn proxy_of(job: &Running) -> String {
+    let child = |pid: &str| output(Command::new("pgrep").args(["--parent", pid])).trim().to_owned();
+    child(&child(&job.pid().to_string()))
+}
+
+#[test]
+fn the_launcher_kills_no_stopped_rank_during_a_suspension() {
+    let job = troubled("gated", "1x3").start("troubled");
+    shoal("suspend-timeouts 1h", &job);
+    sleep(Duration::from_secs(1));
+    signal_two_ranks(&job, Signal::STOP);
+    kill_process(Pid::from_raw(job.pid().cast_signed()).unwrap(), Signal::USR2).unwrap();
+    sleep(Duration::from_secs(15));
+    signal_two_ranks(&job, Signal::CONT);
+    let (status, printed) = job.end_with(Signal::CONT);
+    assert!(status.success(), "{printed}");
+}
+
+#[test]
+fn a_wait_that_a_computing_rank_could_end_is_no_deadlock() {
+    for case in ["waits_for_either 0", "waits_for_either 1"] {
+        let job = troubled(case, "2,1").start("troubled");
+        sleep(Duration::from_secs(1));
+        let screen = shoal("status", &job);
+        assert!(screen.starts_with("HELD UP") && !screen.contains("DEADLOCK"), "{screen}");
+    }
+}
+
+#[test]
+fn a_wildcard_waits_only_for_the_members_of_its_communicator() {
+    for options in ["", "--spares 1"] {
+        status_has(troubled("wildcards", "2x2").options(options), &["DEADLOCK of ranks 0,2\n"]);
+    }
+}
+
+#[test]
+fn a_job_whose_files_cannot_be_read_is_said_to_be_another_builds() {
+    let script = "import os, subprocess, sys
+os.write(os.memfd_create('shoal-census'), bytes(8))
+subprocess.run([sys.argv[1], 'status', str(os.getpid())], stderr=subprocess.STDOUT)";
+    let said = output(Command::new("python3").args(["-c", script]).arg(built("prefix/bin/shoal", "make")));
+    assert!(said.contains("another build"), "{said}");
 }

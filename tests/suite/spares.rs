@@ -2,9 +2,12 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
-use shoal_tests::{Job, Program};
+use shoal_tests::{Job, Program, built};
 use tempfile::TempDir;
+
+use crate::output;
 
 /// Three ranks of the resilient loop, of which rank 1 crashes. Each starts in `lines`, with the command in `$@` and a new folder in `$DIR`.
 fn scripted(lines: &str) -> (Job, TempDir) {
@@ -67,4 +70,84 @@ fn a_request_to_end_that_the_ranks_outlive_leaves_respawning_on() {
     let (job, _folder) = scripted(lines);
     let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
     assert!(run.status.success(), "{run}");
+}
+
+/// Runs `lines` in the folder, with the installed tree in `$1`.
+fn prepare(folder: &TempDir, lines: &str) {
+    output(Command::new("sh").args(["-ec", lines, "sh"]).arg(built("prefix", "make")).current_dir(folder));
+}
+
+#[test]
+fn a_respawned_process_must_have_the_same_libraries() {
+    for build_id in ["sha1", "none"] {
+        // The preloaded library only brings in the other.
+        let (job, folder) =
+            scripted(r#"LD_LIBRARY_PATH=$DIR/${SHOAL_JOIN:+$NEW} LD_PRELOAD=$DIR/hook.so exec "$@""#);
+        let lines = format!(
+            "mkdir copy upgrade
+            library() {{ echo \"int rate(void) {{ return $1; }}\" | cc -shared -xc - -Wl,--build-id={build_id} -o $2/libphysics.so; }}
+            library 1 .; library 1 copy; library 7 upgrade
+            cc -shared -Wl,--no-as-needed -L. -lphysics -o hook.so"
+        );
+        prepare(&folder, &lines);
+        let job = job.options("--respawn");
+        let run = job.clone().env("NEW", "copy").run();
+        assert!(run.status.success(), "{run}");
+        let run = job.env("NEW", "upgrade").env("SHOAL_OUTAGE_DEADLINE", "5s").run();
+        assert!(!run.status.success() && run.stderr.contains("other libraries"), "{run}");
+    }
+}
+
+#[test]
+fn a_process_is_respawned_in_a_folder_that_has_been_renamed() {
+    let (job, folder) = scripted(r#"cd "$DIR/run"; [ -z "$SHOAL_JOIN" ] || mv ../run ../renamed; exec "$@""#);
+    prepare(&folder, "mkdir run");
+    let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
+    assert!(run.status.success(), "{run}");
+}
+
+#[test]
+fn a_launcher_of_another_build_has_a_dead_node_confirmed() {
+    let (job, folder) = scripted(r#"LD_PRELOAD=$DIR/lib/libmpi_abi.so.1 exec "$@""#);
+    let lines = "mkdir bin lib; cp $1/bin/shoal bin; cp $1/lib/libmpi_abi.so.1 lib
+        LC_ALL=C sed -i 's/ from sources [0-9a-f]/ from sources z/g' bin/* lib/*";
+    prepare(&folder, lines);
+    let run = job.options("--spares 1").run();
+    assert!(run.status.success() && run.stderr.contains("node1 has died"), "{run}");
+}
+
+fn relieved(case: &str, options: &str) -> Job {
+    Program::test("relieved").job(case).layout("3x1").options(options).env("SHOAL_OUTAGE_DEADLINE", "40s")
+}
+
+#[test]
+fn an_idle_spare_outlives_a_signal_that_the_ranks_handle() {
+    let run = relieved("signal", "--spares 1").run();
+    assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
+}
+
+#[test]
+fn a_rank_that_exits_with_a_failure_is_respawned() {
+    let run = relieved("exit", "--respawn").run();
+    assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
+}
+
+#[test]
+fn a_respawned_process_waits_for_a_job_that_is_silent() {
+    let run = relieved("silence", "--respawn").run();
+    assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
+}
+
+#[test]
+fn a_respawned_process_does_not_wait_for_a_job_that_has_ended() {
+    let run = relieved("all", "--respawn").run();
+    assert!(!run.status.success() && !run.stderr.contains("none of its nodes answers"), "{run}");
+}
+
+#[test]
+fn a_range_of_ports_must_have_room_for_respawned_processes() {
+    let folder = TempDir::new().unwrap();
+    let options = format!("--respawn --join-dir {} --ports 10000-10011", folder.path().display());
+    let run = &relieved("exit", &options).run_on_machines(1)[0];
+    assert!(run.stderr.contains("needs 13 ports"), "{run}");
 }

@@ -1,8 +1,8 @@
 //! Whether a checkpoint on disk is this program's.
 
+use std::env;
 use std::ffi::OsString;
 use std::path::Path;
-use std::{env, fs};
 
 use shoal_os::arguments;
 
@@ -35,7 +35,6 @@ fn words(arguments: impl Iterator<Item = OsString>) -> Vec<String> {
 /// A hash of the executable, and of any Python script among its arguments.
 pub fn build() -> Option<u64> {
     let mut code = shoal::init::hash_executable().ok()?.to_le_bytes().to_vec();
-    let is_script = |word: &&OsString| Path::new(word).extension().is_some_and(|it| it == "py");
-    code.extend(arguments::original().iter().filter(is_script).flat_map(fs::read).flatten());
+    code.extend(shoal::init::read_scripts());
     Some(checksum(&code))
 }

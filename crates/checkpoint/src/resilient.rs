@@ -88,7 +88,7 @@ pub fn run_resilient<'job, T>(
                 {
                     give_up_if_all(
                         comm,
-                        broken_since.get_or_insert_with(Instant::now).elapsed() >= patience(),
+                        is_overdue(comm, *broken_since.get_or_insert_with(Instant::now)),
                         refusal,
                     )?;
                     futile_passes = 0;
@@ -99,8 +99,9 @@ pub fn run_resilient<'job, T>(
     }
 }
 
-fn patience() -> Duration {
-    Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline)
+fn is_overdue(comm: &Communicator, since: Instant) -> bool {
+    let patience = Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline);
+    since.elapsed() >= patience && comm.has_timeouts()
 }
 
 /// Ranks lose hope at different times, so they vote on giving up.
@@ -117,7 +118,7 @@ fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
             Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::TooFewSpares => failure,
             result => return Ok(result?),
         };
-        give_up_if_all(comm, vacancies == 0 || since.elapsed() >= patience(), shortage)?;
+        give_up_if_all(comm, vacancies == 0 || is_overdue(comm, since), shortage)?;
         let tried_at = Instant::now();
         while comm.vacancies() == vacancies && tried_at.elapsed() < REBUILD_PERIOD {
             thread::sleep(NEWCOMER_POLL);

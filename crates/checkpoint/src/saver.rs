@@ -293,7 +293,7 @@ impl Saver {
             for task in [self.work.writing.as_ref(), counting, self.tidying.as_ref()].into_iter().flatten() {
                 task.wait_until(end_of_turn);
             }
-            match (self.review(comm, since.elapsed() >= self.patience)?, latest) {
+            match (self.review(comm, since.elapsed() >= self.patience && comm.has_timeouts())?, latest) {
                 (Review { is_idle: false, any_flag: false }, _) => {}
                 (Review { is_idle: false, .. }, _) => {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())

@@ -188,6 +188,8 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     }
     let mut environment = outputs.environment()?;
     environment.extend(joining::environment(&settings));
+    environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
+    let respawns = if joining.respawn { settings.vacancies } else { 0 };
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match departure {
@@ -206,7 +208,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
                 "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;
-            let (site, meeting) = launch::meet(departure, &settings, shape)?;
+            let (site, meeting) = launch::meet(departure, &settings, shape, respawns)?;
             (site, Some(meeting))
         }
     };
@@ -226,7 +228,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         spares,
         is_open: settings.join_directory.is_some(),
         is_newcomer: settings.join == Join::On,
-        respawns: if joining.respawn { settings.vacancies } else { 0 },
+        respawns,
         link,
         faults,
         timeouts: settings.timeouts,

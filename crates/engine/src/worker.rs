@@ -111,6 +111,8 @@ pub(crate) struct Worker<F: Fabric> {
     /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
     /// for.
     pub was_away: bool,
+    /// Whether the job began with timeouts. Without them it admits nobody, but a suspension does not change that.
+    pub admits_newcomers: bool,
     /// How many processes are known to have been left out, and the fabric's time when the latest became known.
     pub evictions: usize,
     pub evicted_at: Duration,
@@ -175,6 +177,7 @@ impl<F: Fabric> Worker<F> {
         let (layout, node) = (everybody.layout(), everybody.layout().node_of(config.me));
         let run = layout.rank_at(node, 0)..layout.rank_at(node, layout.locals(node) - 1) + 1;
         Self {
+            admits_newcomers: config.timeouts,
             node_run: (run.len() == layout.locals(node)).then_some(run),
             nothing: fabric.allocate(0),
             read_at: fabric.now(),

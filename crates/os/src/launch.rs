@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::{fs, io, ptr};
 
@@ -33,6 +34,12 @@ pub fn keep_from_children(descriptor: RawFd) {
     unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
 }
 
+/// A path by which this process can start its own executable again, even after an upgrade has replaced the file.
+pub fn own_executable() -> PathBuf {
+    // The second would give the child the name `exe`.
+    std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
+}
+
 /// Ignores `signal`, unless the program has a handler for it.
 pub fn ignore_unless_handled(signal: Signal) {
     let mut current = MaybeUninit::<libc::sigaction>::zeroed();
@@ -43,6 +50,19 @@ pub fn ignore_unless_handled(signal: Signal) {
             libc::signal(signal.as_raw(), libc::SIG_IGN);
         }
     }
+}
+
+/// Runs `wait`, during which no signal that programs give a meaning of their own can end the process.
+pub fn outliving_user_signals<T>(wait: impl FnOnce() -> T) -> T {
+    let numbers = [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM].into_iter().chain(real_time_signals());
+    let heeded: Vec<_> = numbers.filter_map(signal).filter(|&it| !is_ignored(it)).collect();
+    heeded.iter().copied().for_each(ignore_unless_handled);
+    let result = wait();
+    for signal in heeded.into_iter().filter(|&it| is_ignored(it)) {
+        // SAFETY: this installs no code.
+        unsafe { libc::signal(signal.as_raw(), libc::SIG_DFL) };
+    }
+    result
 }
 
 /// Whether `signal` is ignored, as `nohup` arranges for SIGHUP.

@@ -28,6 +28,7 @@ mod loan;
 mod mapped_file;
 mod mapping;
 pub mod open_files;
+pub mod own_libraries;
 pub mod pmix;
 pub mod process;
 pub mod quarantine;

@@ -13,3 +13,6 @@ pub const STARTED_KEY: &str = "shoal-started";
 
 /// How the name of a store of `shoal run` begins.
 pub const STORE_PREFIX: &str = "shoal_";
+
+/// With `--machines`, each `shoal run` gives its ranks a hash of its command in this variable.
+pub const COMMAND_VARIABLE: &str = "PMI_SHOAL_COMMAND";

@@ -30,6 +30,8 @@ impl Request {
                 }
             }
         }
+        // With no object inside the machine, as in `ppr:2:node`, the count says nothing of cores.
+        request.ranks_each = request.map_by.and(request.ranks_each);
         request.counts_hwthreads |= request.map_by.or(request.bind_to) == Some(Level::Hwthread);
         request
     }
@@ -50,7 +52,7 @@ impl Request {
             // None of these changes anything inside one machine.
             ("" | "slot" | "node" | "oversubscribe" | "overload-allowed" | "if-supported", _) => {}
             // Hydra gives the number bare, as in `core:2`.
-            _ if self.map_by.or(self.bind_to) == Some(Level::Core) && count(word).is_some() => {
+            _ if [self.map_by, self.bind_to].contains(&Some(Level::Core)) && count(word).is_some() => {
                 self.cores_each = count(word)
             }
             _ => self.cores_each = Some(count(word.strip_prefix("pe=")?)?),

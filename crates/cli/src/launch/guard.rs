@@ -1,6 +1,5 @@
 //! A proxy's guard: its parent, which inherits and kills what the proxy had started if the proxy is killed.
 
-use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -15,6 +14,10 @@ pub fn guard() -> Result<()> {
     // No child can be waited for while this signal is ignored, as it may be by inheritance.
     signal_hook::flag::register(SIGCHLD, Arc::default())?;
     let _orphans = family::adopt()?;
-    Command::new(env::current_exe()?).arg0("shoal").arg("keep").status().context("cannot start a keeper")?;
+    Command::new(shoal_os::launch::own_executable())
+        .arg0("shoal")
+        .arg("keep")
+        .status()
+        .context("cannot start a keeper")?;
     Ok(())
 }

@@ -103,7 +103,7 @@ fn proxy_command(
     listening: Option<&Listening>,
     emulated_network: Option<&EmulatedNetwork>,
 ) -> io::Result<Command> {
-    let mut command = Command::new(env::current_exe()?);
+    let mut command = Command::new(shoal_os::launch::own_executable());
     // In a group of its own, a proxy outlives a signal to the supervisor's.
     command.arg0("shoal").arg("guard").process_group(0);
     let given = env::var("SHOAL_ADDRESS").ok().filter(|given| job.is_open && !given.is_empty());

@@ -27,6 +27,8 @@ pub struct RankTable {
     has_other_machines: bool,
     /// Whether silence counts as a failure.
     timeouts: bool,
+    /// How many proxies have a stopped rank whose timeouts are suspended.
+    suspensions: usize,
     /// How many ranks have ended while they ran as members of the job.
     departures: usize,
     /// The job's clock, which stands still while the job is suspended.
@@ -74,6 +76,7 @@ impl RankTable {
             counts: [own, 0, 0, size - own],
             has_other_machines: own < size,
             timeouts,
+            suspensions: 0,
             departures: 0,
             clock: Duration::ZERO,
             has_member_exited: false,
@@ -89,7 +92,9 @@ impl RankTable {
     /// Gives the place of a rank that has just ended to a new spare, if it crashed or was left out while the job went on.
     pub fn respawn(&mut self, rank: Rank, ending: Ending) -> bool {
         let entry = &self.entries[rank];
-        let is_lost = ending.status() > 128 || entry.has_withdrawn && ending.status() != 0;
+        // A Fortran runtime error is an exit, and so is a Python exception.
+        let has_crashed = ending.status() > 128 || matches!(ending, Ending::Unfinalized(1..));
+        let is_lost = has_crashed || entry.has_withdrawn && ending.status() != 0;
         if !is_lost || self.ledger.has_finished() || self.ledger.has_failed_finalize(rank) {
             return false;
         }
@@ -136,6 +141,10 @@ impl RankTable {
         self.has_member_exited |= status <= 128 && !has_withdrawn;
         self.entries[rank].has_failed |= status != 0 && !is_victim;
         self.ledger.end(rank, ending, is_victim);
+    }
+
+    pub fn note_suspension(&mut self, has_begun: bool) {
+        if has_begun { self.suspensions += 1 } else { self.suspensions -= 1 }
     }
 
     pub fn hit(&mut self, rank: Rank) {
@@ -198,6 +207,7 @@ impl RankTable {
             // Before start-up is over the launcher is the only failure detector, and any rank's end will do.
             let departures_before = if has_started { entry.stop.departures } else { 0 };
             self.timeouts
+                && self.suspensions == 0
                 && self.departures > departures_before
                 && (entry.has_withdrawn || !entry.stop.has_finalized)
                 && self.clock >= entry.stop.clock + timeout

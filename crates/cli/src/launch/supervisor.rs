@@ -357,6 +357,7 @@ impl<'job> Supervisor<'job> {
                 self.arrive(news);
             }
             Report::Stopped { rank, has_finalized } => self.rank_table.stop(rank, has_finalized),
+            Report::Suspension(has_begun) => self.rank_table.note_suspension(has_begun),
             Report::Continued(rank) => self.rank_table.run(rank),
             Report::Ended(rank, ending) if self.pace.is_some() => self.rank_table.end(rank, ending),
             Report::Ended(rank, ending) => self.bury(rank, ending),

@@ -76,6 +76,8 @@ pub enum Report {
         has_finalized: bool,
     },
     Continued(Rank),
+    /// Whether it now has a stopped rank under `shoal suspend-timeouts`. Only changes are reported.
+    Suspension(bool),
     Ended(Rank, Ending),
     Said(Rank, Statement),
     Restarted(Rank),

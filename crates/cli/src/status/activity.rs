@@ -22,6 +22,8 @@ pub enum State {
     /// Its whole node has died or been left out.
     Gone,
     Stopped,
+    /// The job hears its node, but this machine does not.
+    Unreachable,
     Computing,
     Polling,
     InCall,
@@ -83,6 +85,7 @@ fn state(sighting: Option<&Sighting>) -> State {
         None => State::Silent,
         Some((Health::Dead, _)) => State::Dead,
         Some((Health::Gone, _)) => State::Gone,
+        Some((Health::Unreachable, _)) => State::Unreachable,
         Some((Health::Stopped, _)) => State::Stopped,
         Some((Health::Running, false)) if sighting.is_some_and(|it| it.is_polling) => State::Polling,
         Some((Health::Running, false)) => State::Computing,

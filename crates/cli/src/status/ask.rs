@@ -70,6 +70,15 @@ impl<'a> Asker<'a> {
 
     /// The answer to each inquiry, if there was one.
     pub fn ask(&mut self, inquiries: &[Inquiry]) -> Vec<Option<Answer>> {
+        self.ask_until(inquiries, false)
+    }
+
+    /// The first answer to any of them.
+    pub fn ask_any(&mut self, inquiries: &[Inquiry]) -> Option<Answer> {
+        self.ask_until(inquiries, true).into_iter().flatten().next()
+    }
+
+    fn ask_until(&mut self, inquiries: &[Inquiry], is_one_enough: bool) -> Vec<Option<Answer>> {
         let mut answers = vec![None; inquiries.len()];
         let (mut unasked, mut open) = (0..inquiries.len(), HashMap::new());
         let (deadline, mut buffer) = (Instant::now() + ROUND_TIMEOUT, vec![0; PACKET_BYTES]);
@@ -91,6 +100,9 @@ impl<'a> Asker<'a> {
                 && open.remove(&index).is_some()
             {
                 answers[index] = Some(answer);
+                if is_one_enough {
+                    break;
+                }
             }
         }
         for &(node, _) in inquiries {

@@ -12,8 +12,8 @@ use shoal_plan::Rank;
 
 use super::ask::Asker;
 use super::groups::Group;
-use super::is_long;
 use super::sample::Sample;
+use super::{has_bit, is_long};
 
 /// One rank of a cycle. It waits for the next, and the last for the first.
 #[derive(Debug, Serialize)]
@@ -26,18 +26,22 @@ pub struct Waiter {
 }
 
 enum Need {
-    /// `MPI_Waitany` would be ended by any one of them.
-    Messages(Vec<Unmatched>),
+    /// `MPI_Waitany` would be ended by any one of them. A wildcard among them waits for any of the [`Senders`] with this index.
+    Messages(Vec<Unmatched>, Option<usize>),
     /// All who are absent from the group with this index.
     Collective(usize),
 }
+
+/// The ranks that might yet match a wildcard, in ascending order, with the rank that has it.
+type Senders = Vec<Rank>;
 
 /// A cycle, or nothing. It starts with a rank that has a near miss, or else one that waits for a message.
 pub fn of(sample: &Sample, groups: &[Group], asker: &mut Asker) -> Vec<Waiter> {
     let absent = |group: &Group| group.absent.iter().flat_map(|it| it.ranks.0.iter().copied()).collect();
     let absentees: Vec<Vec<Rank>> = groups.iter().map(absent).collect();
     let mut suspects = suspects(sample, groups, asker);
-    let cycle = find_cycle(&mut suspects, &absentees, sample.sightings.len());
+    let senders = find_senders(&mut suspects, asker);
+    let cycle = find_cycle(&mut suspects, &absentees, &senders, sample.sightings.len());
     // Asking again shows that nobody has moved on meanwhile.
     let answers = ask(asker, &cycle, true);
     let mut lines = HashMap::new();
@@ -45,7 +49,7 @@ pub fn of(sample: &Sample, groups: &[Group], asker: &mut Asker) -> Vec<Waiter> {
         let (rank, next) = (cycle[index], cycle[(index + 1) % cycle.len()]);
         let (call, near_miss) = match &suspects[&rank] {
             Need::Collective(group) => (groups[*group].collective.clone(), None),
-            Need::Messages(all) => {
+            Need::Messages(all, _) => {
                 let message = all.iter().find(|it| it.peer.is_none_or(|peer| peer == next))?;
                 (spell(message), message.near_miss.clone())
             }
@@ -68,8 +72,8 @@ pub fn of(sample: &Sample, groups: &[Group], asker: &mut Asker) -> Vec<Waiter> {
 fn suspects(sample: &Sample, groups: &[Group], asker: &mut Asker) -> BTreeMap<Rank, Need> {
     let stalled =
         sample.seen().filter(|(_, it)| it.health == Health::Running && it.is_inside && is_long(it.for_ns));
-    let (collective, other): (Vec<_>, Vec<_>) =
-        stalled.partition(|(_, it)| matches!(it.call_kind, Some(CallKind::Collective(_))));
+    let is_collective = |it: &Sighting| matches!(it.call_kind, Some(CallKind::Collective(_)));
+    let (blocking, other): (Vec<_>, Vec<_>) = stalled.partition(|(_, it)| is_collective(it) && !it.is_wait);
     let in_group = |(rank, sighting): (Rank, &Sighting)| {
         let call = sighting.call_kind?.to_string();
         let has_arrived = |group: &Group| {
@@ -81,14 +85,46 @@ fn suspects(sample: &Sample, groups: &[Group], asker: &mut Asker) -> BTreeMap<Ra
             Need::Collective(groups.iter().position(|group| group.collective == call && has_arrived(group))?),
         ))
     };
-    let others: Vec<_> = other.into_iter().map(|(rank, _)| rank).collect();
-    let with_messages = |(waits, rank): (Option<Waits>, Rank)| {
-        let mut unmatched = waits?.unmatched;
-        unmatched.sort_by_key(|it| it.near_miss.is_none());
-        (!unmatched.is_empty()).then_some((rank, Need::Messages(unmatched)))
-    };
-    let answers = ask(asker, &others, false).into_iter().zip(others);
-    answers.filter_map(with_messages).chain(collective.into_iter().filter_map(in_group)).collect()
+    let mut suspects: BTreeMap<_, _> = blocking.into_iter().filter_map(in_group).collect();
+    let waits = ask(asker, &Vec::from_iter(other.iter().map(|&(rank, _)| rank)), false);
+    let unfinished = asker
+        .query(other.iter().map(|&(rank, it)| (rank, Query::Unfinished { collectives: it.collectives })));
+    for ((rank, sighting), answers) in other.into_iter().zip(waits.into_iter().zip(unfinished)) {
+        let (Some(Waits { mut unmatched, .. }), Some(Answer::Standings(collectives))) = answers else {
+            continue;
+        };
+        // Only the first request of a list is on record, so whatever is pending might end the wait.
+        let has_list = sighting.is_wait || matches!(sighting.call_kind, Some(CallKind::Wait { .. }));
+        if is_collective(sighting) {
+            suspects.extend(
+                in_group((rank, sighting)).filter(|_| unmatched.is_empty() && collectives.len() == 1),
+            );
+        } else if !unmatched.is_empty() && (collectives.is_empty() || !has_list) {
+            unmatched.sort_by_key(|it| it.near_miss.is_none());
+            suspects.insert(rank, Need::Messages(unmatched, None));
+        }
+    }
+    suspects
+}
+
+/// Gives each suspect that has a wildcard its senders. The members of a communicator share one list.
+fn find_senders(suspects: &mut BTreeMap<Rank, Need>, asker: &mut Asker) -> Vec<Senders> {
+    let with_wildcard = suspects.iter_mut().filter_map(|(&rank, need)| match need {
+        Need::Messages(all, index) if all.iter().any(|it| it.peer.is_none()) => {
+            Some(((rank, Query::Senders), index))
+        }
+        _ => None,
+    });
+    let (queries, indices): (Vec<_>, Vec<_>) = with_wildcard.unzip();
+    let (mut lists, mut known) = (Vec::new(), HashMap::new());
+    for (index, answer) in indices.into_iter().zip(asker.query(queries)) {
+        let Some(Answer::Group(bits)) = answer else { continue };
+        *index = Some(*known.entry(bits).or_insert_with_key(|bits| {
+            lists.push((0..8 * bits.len()).filter(|&rank| has_bit(bits, rank)).collect());
+            lists.len() - 1
+        }));
+    }
+    lists
 }
 
 /// `None` for a rank that does not answer, or is no longer stalled.
@@ -104,17 +140,26 @@ fn ask(asker: &mut Asker, ranks: &[Rank], wants_site: bool) -> Vec<Option<Waits>
         .collect()
 }
 
-fn find_cycle(suspects: &mut BTreeMap<Rank, Need>, absentees: &[Vec<Rank>], size: usize) -> Vec<Rank> {
+fn find_cycle(
+    suspects: &mut BTreeMap<Rank, Need>,
+    absentees: &[Vec<Rank>],
+    senders: &[Senders],
+    size: usize,
+) -> Vec<Rank> {
     loop {
         let is_suspect = |rank: &Rank| suspects.contains_key(rank);
         let culprits: Vec<_> =
             absentees.iter().map(|absent| absent.iter().copied().find(is_suspect)).collect();
+        let are_stuck: Vec<_> = senders.iter().map(|list| list.iter().all(is_suspect)).collect();
         let awaited = |rank: Rank| match &suspects[&rank] {
             Need::Collective(group) => culprits[*group],
-            Need::Messages(all) => {
-                let is_hopeless =
-                    |it: &Unmatched| it.peer.as_ref().map_or(suspects.len() == size, is_suspect);
-                all.iter().all(is_hopeless).then(|| all[0].peer.unwrap_or((rank + 1) % size))
+            Need::Messages(all, list) => {
+                let next_sender = list.filter(|&list| are_stuck[list]).and_then(|list| {
+                    let list = &senders[list];
+                    list.get(list.partition_point(|&it| it <= rank)).or(list.first()).copied()
+                });
+                let peer = |it: &Unmatched| it.peer.or(next_sender).filter(is_suspect);
+                peer(&all[0]).filter(|_| all.iter().all(|it| peer(it).is_some()))
             }
         };
         let cleared: Vec<_> = suspects.keys().copied().filter(|&rank| awaited(rank).is_none()).collect();
@@ -135,7 +180,7 @@ fn find_cycle(suspects: &mut BTreeMap<Rank, Need>, absentees: &[Vec<Rank>], size
 fn clear(suspects: &mut BTreeMap<Rank, Need>, mut cleared: Vec<Rank>) {
     let mut dependents = HashMap::<_, Vec<_>>::new();
     for (&rank, need) in suspects.iter() {
-        if let Need::Messages(all) = need {
+        if let Need::Messages(all, _) = need {
             all.iter().for_each(|it| dependents.entry(it.peer).or_default().push(rank));
         }
     }
@@ -169,10 +214,10 @@ mod tests {
             if peers.is_empty() {
                 Need::Collective(0)
             } else {
-                Need::Messages(peers.iter().map(receive).collect())
+                Need::Messages(peers.iter().map(receive).collect(), None)
             }
         };
-        let mut cycle = find_cycle(&mut peers.iter().map(need).enumerate().collect(), &[vec![9, 1]], 10);
+        let mut cycle = find_cycle(&mut peers.iter().map(need).enumerate().collect(), &[vec![9, 1]], &[], 10);
         cycle.sort_unstable();
         cycle
     }

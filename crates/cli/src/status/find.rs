@@ -68,10 +68,23 @@ fn is_own(pid: u32) -> Option<bool> {
 
 /// `None` unless the process is a rank. The kernel shows its descriptors to no other user.
 fn overview(pid: u32) -> Option<JobOverview> {
+    JobOverview::read(modex(pid)?)
+}
+
+/// A rank whose file is written but makes no sense to this build. With a `pid`, it is that process or one below it.
+pub fn rank_of_another_build(pid: Option<u32>) -> Result<Option<u32>> {
+    let is_unreadable =
+        |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && JobOverview::read(file).is_none();
+    let mut candidates =
+        everybody()?.filter(|&other| pid.is_none_or(|pid| ancestors(other).any(|it| it == pid)));
+    Ok(candidates.find(|&other| is_own(other) == Some(true) && modex(other).is_some_and(is_unreadable)))
+}
+
+fn modex(pid: u32) -> Option<File> {
     let modex = format!("/memfd:{MODEX_NAME} (deleted)");
     let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
     let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*modex))?;
-    JobOverview::read(File::open(path).ok()?)
+    File::open(path).ok()
 }
 
 fn descendants(pid: u32) -> Vec<u32> {

@@ -89,8 +89,14 @@ pub fn status(options: &Options) -> Result<()> {
 
 /// There is at least one.
 fn started_jobs(pid: Option<u32>) -> Result<Vec<Job>> {
-    match find::jobs(pid)? {
-        jobs if !jobs.is_empty() => Ok(jobs),
+    let jobs = find::jobs(pid)?;
+    if !jobs.is_empty() {
+        return Ok(jobs);
+    }
+    match find::rank_of_another_build(pid)? {
+        Some(rank) => bail!(
+            "process {rank} runs another build of Shoal; ask with that build's `shoal`, such as /proc/PID/exe of its launcher"
+        ),
         _ if pid.is_some() => bail!("that process is in no job that has finished starting"),
         _ => bail!("you have no job on this machine that has finished starting"),
     }
@@ -142,7 +148,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     let links = Links::new(job.overview.directory.nodes().len(), &sampler.paths(asker, None));
     let (directory, last) = (&job.overview.directory, &samples[samples.len() - 1]);
     let mut with_the_failed = Sample { sightings: last.sightings.clone(), ..*last };
-    sampler.find_failed_nodes(asker, &mut with_the_failed);
+    sampler.explain_silence(asker, &mut with_the_failed);
     let groups = groups::of(last, asker);
     let findings = Findings {
         deadlock: deadlock::of(last, &groups, asker),

@@ -9,6 +9,7 @@ use shoal_plan::{Node, Rank};
 use shoal_report::links::{Path, partners};
 
 use super::ask::Asker;
+use super::limits::{RETRY_PAUSE, TRIES};
 
 pub struct Sample {
     pub taken_at: Instant,
@@ -67,15 +68,19 @@ impl Sampler {
         Sample { taken_at, sightings }
     }
 
-    /// Marks the ranks of the silent nodes that the job knows to have failed.
-    pub fn find_failed_nodes(&self, asker: &mut Asker, sample: &mut Sample) {
+    /// Marks the ranks of the silent nodes that the job still hears, or knows to have failed.
+    pub fn explain_silence(&self, asker: &mut Asker, sample: &mut Sample) {
         let (silent, heard): (Vec<_>, Vec<_>) = self.pages.iter().partition(|page| page.is_silent);
         let Some(witness) = heard.first().filter(|_| !silent.is_empty()) else { return };
-        let answer = asker.ask(&[(witness.node, Question::FailedNodes)]).pop().flatten();
-        let Some(Answer::FailedNodes(bits)) = answer else { return };
-        let has_failed = |page: &&Page| super::has_bit(&bits, page.node);
-        for &rank in silent.into_iter().filter(has_failed).flat_map(|page| &page.ranks) {
-            sample.sightings[rank] = Some(Sighting { health: Health::Gone, ..Sighting::default() });
+        let questions = [Question::HeardNodes(TRIES * RETRY_PAUSE), Question::FailedNodes];
+        let answers = asker.ask(&questions.map(|question| (witness.node, question)));
+        for (answer, health) in answers.into_iter().zip([Health::Unreachable, Health::Gone]) {
+            let Some(Answer::Nodes(bits)) = answer else { continue };
+            for &rank in
+                silent.iter().filter(|page| super::has_bit(&bits, page.node)).flat_map(|page| &page.ranks)
+            {
+                sample.sightings[rank] = Some(Sighting { health, ..Sighting::default() });
+            }
         }
     }
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Answer, Question};
 use shoal_plan::Node;
 
 use super::ask::Asker;
+use crate::run::warn;
 use crate::{print, units};
 
 /// Suspend a running job's timeouts, so that a debugger can stop its ranks
@@ -27,23 +28,35 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     let [job] = &jobs[..] else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
+    job.overview.meet_newcomers();
     let (mut asker, directory) = (Asker::new(&job.overview)?, &job.overview.directory);
     // A vacancy has nobody to answer.
     let nodes: Vec<_> =
         (0..directory.nodes().len()).filter(|&node| directory.residents(node).len() > 0).collect();
-    let mut tell_all =
-        |time| asker.ask(&Vec::from_iter(nodes.iter().map(|&node| (node, Question::SuspendTimeouts(time)))));
-    let answers = tell_all(time);
+    let to_all = |question: Question| Vec::from_iter(nodes.iter().map(|&node| (node, question.clone())));
+    // No wait for the silent, in which the suspension might run out.
+    let earlier = asker.ask_any(&to_all(Question::Suspension));
+    let answers = asker.ask(&to_all(Question::SuspendTimeouts(time)));
     let has_failed = |node: Node| {
-        let says_so =
-            |answer: &Answer| matches!(answer, Answer::FailedNodes(bits) if super::has_bit(bits, node));
+        let says_so = |answer: &Answer| matches!(answer, Answer::Nodes(bits) if super::has_bit(bits, node));
         answers.iter().flatten().any(says_so)
     };
     let silent = nodes.iter().zip(&answers).find(|&(&node, answer)| answer.is_none() && !has_failed(node));
     if let Some((&silent, _)) = silent.filter(|_| !time.is_zero()) {
-        // That node would go on accusing others, which would not defend themselves.
-        tell_all(Duration::ZERO);
-        bail!("{} does not answer, so the timeouts are in force", directory.node(silent).name);
+        let name = &directory.node(silent).name;
+        // The question waits in the socket of a node that is stopped.
+        ensure!(
+            answers.iter().any(Option::is_some),
+            "no node answers; any that is stopped will get the new time as it wakes"
+        );
+        if !matches!(earlier, Some(Answer::Suspension(left)) if !left.is_zero()) {
+            // That node would go on accusing others, which would not defend themselves.
+            asker.ask(&to_all(Question::SuspendTimeouts(Duration::ZERO)));
+            bail!("{name} does not answer, so the timeouts are in force");
+        }
+        warn(format_args!(
+            "{name} does not answer; it gets the new time as it wakes, but keeps the old if it is cut off"
+        ));
     }
     Ok(print::line(&match time.is_zero() {
         true => format!("The timeouts of {} are in force.", job.program),

@@ -33,6 +33,9 @@ fn ranks_are_mapped_and_bound_as_asked() {
         ("-n 2 --map-by package:PE=3", "0-5 8-13"),
         ("-n 4 --map-by ppr:2:socket", "0-7 0-7 8-15 8-15"),
         ("-n 4 --map-by ppr:2:socket:PE=1", "0-1 2-3 8-9 10-11"),
+        ("-n 2 --map-by ppr:2:node --bind-to core", "0-1 2-3"),
+        ("-n 2 --map-by ppr:2:node:PE=2", "0-3 4-7"),
+        ("-n 2 --map-by socket --bind-to core:2", "0-3 8-11"),
         ("-n 2 --map-by socket --bind-to none", "- -"),
     ] {
         assert_eq!(reported(options, ""), expected, "{options}");

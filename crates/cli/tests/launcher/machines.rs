@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,7 +19,7 @@ use shoal::init::settings::Settings;
 use shoal::init::{self, host_name};
 
 use crate::startup::{members, node_names};
-use crate::support::{Launcher, Outcome, eventually, run, shell};
+use crate::support::{Launcher, Outcome, SHOAL, eventually, run, shell};
 
 const JOIN: &str = r#"exec "$@" 2>&1"#;
 
@@ -29,6 +30,7 @@ struct Job {
     machines: usize,
     rendezvous: SocketAddr,
     folder: PathBuf,
+    launcher: PathBuf,
     _reservation: OwnedFd,
 }
 
@@ -39,7 +41,7 @@ impl Job {
         let (rendezvous, _reservation) = reserve_port(ip);
         let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR")).join(format!("machines-{ip}"));
         fs::create_dir_all(&folder).unwrap();
-        let job = Self { machines, rendezvous, folder, _reservation };
+        let job = Self { machines, rendezvous, folder, launcher: SHOAL.into(), _reservation };
         job.write_secret(0o600);
         job
     }
@@ -65,7 +67,20 @@ impl Job {
         let options = format!(
             "--machines {machines} --machine {machine} --rendezvous {rendezvous} --secret-file {disk}/secret {name} {options}"
         );
-        Launcher::start(members(&options, script).current_dir(folder).env("GATE", "gate"))
+        let (usual, mut command) = (members(&options, script), Command::new(&self.launcher));
+        command
+            .args(usual.get_args())
+            .envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        Launcher::start(command.current_dir(folder).env("GATE", "gate"))
+    }
+
+    /// Machines now start from a new file, which is the launcher as this script of `sed` leaves it.
+    fn copy_launcher(&mut self, edit: &str) {
+        self.launcher = self.folder.join("shoal");
+        let script = r#"LC_ALL=C sed "$1" "$2" > new && chmod +x new && mv new shoal"#;
+        let status =
+            Command::new("sh").args(["-c", script, "sh", edit, SHOAL]).current_dir(&self.folder).status();
+        assert!(status.unwrap().success());
     }
 
     fn start_all(&self, options: &str, script: &str) -> Vec<Launcher> {
@@ -268,10 +283,33 @@ fn a_job_on_machines_needs_a_name() {
 }
 
 #[test]
-fn machines_that_run_different_commands_are_one_job_under_one_name() {
+fn machines_are_one_job_only_if_their_commands_or_their_ranks_are_alike() {
     let job = Job::new(2);
-    let launchers = vec![job.start(0, "", JOIN), job.start(1, "", r#"exec "$@" --test-threads=1 2>&1"#)];
-    assert_eq!(together(launchers).status, 0);
+    let run = |first: &str, second: &str| together(vec![job.start(0, "", first), job.start(1, "", second)]);
+    let mixed = run(JOIN, r#"exec "$@" --test-threads=1 2>&1"#);
+    assert!(mixed.status != 0 && mixed.output.contains("another command"), "{mixed:?}");
+    assert_eq!(run(JOIN, &format!("true; {JOIN}")).status, 0);
+    let coupled = format!(r#"[ $PMI_RANK = 0 ] || set -- "$@" --test-threads=1; {JOIN}"#);
+    assert_eq!(run(&coupled, &coupled).status, 0);
+}
+
+#[test]
+fn a_launcher_of_another_build_is_named_on_both_sides() {
+    let mut job = Job::new(2);
+    let first = job.start(0, "--rendezvous-deadline 15s", JOIN);
+    job.copy_launcher("s/ from sources [0-9a-f]/ from sources z/g");
+    job.start(1, "", JOIN).finish().assert_one_line(2, "from sources z");
+    first.finish().assert_one_line(2, "from sources z");
+}
+
+#[test]
+fn a_launcher_that_is_replaced_as_it_waits_still_starts_its_ranks() {
+    let mut job = Job::new(2);
+    job.copy_launcher("");
+    let first = job.start_in(".", 0, "", JOIN);
+    eventually("it has set out", || job.marks() == 1);
+    job.copy_launcher("");
+    assert_eq!(together(vec![first, job.start(1, "", JOIN)]).status, 0);
 }
 
 #[test]

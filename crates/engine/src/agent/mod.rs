@@ -293,6 +293,12 @@ impl Agent {
         (0..self.job.nodes()).filter(|&node| self.has_node_failed(node))
     }
 
+    /// The nodes that have given a sign of life within `time`.
+    pub fn nodes_heard_within(&self, time: Duration) -> impl Iterator<Item = Node> {
+        let State { detector, clock, .. } = &self.state;
+        (0..self.job.nodes()).filter(move |&node| detector.silence(node, *clock) < time)
+    }
+
     /// Whether a node has neither failed nor become a suspect.
     pub fn is_node_heard(&self, node: Node) -> bool {
         let State { detector, clock, .. } = &self.state;

@@ -55,6 +55,24 @@ impl<F: Fabric> Engine<F> {
         (!self.worker.fabric.has_backlog()).then_some(found)
     }
 
+    /// Who might yet match a `wanted` receive from any source, or such a probe on `probed`. This process is among them.
+    pub fn wildcard_senders(
+        &self,
+        wanted: impl Fn(u64) -> bool,
+        probed: Option<CommId>,
+    ) -> impl Iterator<Item = Process> {
+        let comms = self.comms.iter().filter(move |(id, comm)| {
+            let mut receives =
+                comm.incoming.programs_receives().filter(|(request, _)| wanted(request.serial));
+            let is_wildcard =
+                |(request, _)| comm.incoming.pattern_of(request).is_some_and(|it| it.source.is_none());
+            Some(**id) == probed || **id != CommId::JOB && comm.window.is_none() && receives.any(is_wildcard)
+        });
+        comms.flat_map(|(_, comm)| {
+            comm.hopes().chain([comm.peer_table.rank]).map(|rank| comm.peer_table.group.process(rank))
+        })
+    }
+
     /// A message that no receive has taken, on a communicator that is not revoked.
     pub fn unreceived(&self) -> Option<NearMiss> {
         self.unreceived.clone().or_else(|| self.comms.keys().find_map(|&id| self.unreceived_in(id)))

@@ -39,7 +39,7 @@ impl<F: Fabric> Engine<F> {
     pub fn vacancies(&self, comm: CommId) -> usize {
         let (Worker { config, view, .. }, comm) = (&self.worker, &self.comms[&comm]);
         let mut lost = comm.failed.iter().map(|&rank| comm.peer_table.group.process(rank));
-        if !config.timeouts
+        if !self.worker.admits_newcomers
             || lost.any(|process| config.other_programs.iter().any(|run| run.contains(&process)))
         {
             return 0;

@@ -84,6 +84,11 @@ impl<'job> Communicator<'job> {
         self.raw.revoke_all_on(is_fault);
     }
 
+    /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.
+    pub fn has_timeouts(&self) -> bool {
+        self.raw.has_timeouts()
+    }
+
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
     pub fn vacancies(&self) -> usize {
         self.raw.vacancies()

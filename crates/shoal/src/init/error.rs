@@ -36,6 +36,10 @@ pub enum StartupError {
         "{name} is `{first}` on rank 0, but `{own}` on rank {rank} on node {node}; give every process the same"
     )]
     OtherTerms { name: &'static str, first: String, own: String, rank: usize, node: String },
+    #[error(
+        "rank {rank} on node {node} was launched by another command than rank 0, with another program or other arguments; give all machines one command, and each job a new --job"
+    )]
+    OtherCommand { rank: usize, node: String },
     #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
     NoInterface(String),
     #[error("SHOAL_ADDRESS names the subnet {subnet}, but this machine has only {own}")]

@@ -11,14 +11,15 @@ use std::time::Duration;
 
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, socketpair};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use shoal_engine::hash;
 
-use super::JobOverview;
 use super::descriptors::{receive_with_files, send_with_files};
 use super::limits::{HANDOVER_BYTES, HANDOVER_TIME};
 use super::records::encode;
-use super::terms::BUILD;
+use super::terms::build_name;
+use super::{JobOverview, node_monitor};
 use crate::control::{AgentSetup, ControlFiles, NodeControl};
 use crate::directory::{SECRET_BYTES, Secret};
 use crate::emulation::EmulatedNetwork;
@@ -39,6 +40,7 @@ struct Handover {
 pub fn sockets() -> io::Result<(OwnedFd, OwnedFd)> {
     let (ours, theirs) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
     sockopt::set_socket_timeout(&theirs, Timeout::Send, Some(HANDOVER_TIME))?;
+    sockopt::set_socket_passcred(&ours, true)?;
     Ok((ours, theirs))
 }
 
@@ -58,7 +60,7 @@ pub(super) fn send(
         return Err(io::ErrorKind::InvalidInput.into());
     }
     let handover = Handover {
-        build: hash(BUILD),
+        build: hash(build_name()),
         secret: *secret.expose(),
         spares: settings.spares,
         timeouts: settings.timeouts,
@@ -68,20 +70,43 @@ pub(super) fn send(
     Ok(send_with_files(&socket, &encode(&handover), &files, SendFlags::empty())?)
 }
 
+/// The message of a node whose library is of another build.
+pub struct OtherBuild {
+    message: Vec<u8>,
+    files: Vec<OwnedFd>,
+    sender: Pid,
+}
+
+impl OtherBuild {
+    /// Passes the node on to a node monitor of its own build.
+    pub fn pass_on(self) -> io::Result<()> {
+        let (theirs, ours) = sockets()?;
+        let files: Vec<_> = self.files.iter().map(AsFd::as_fd).collect();
+        send_with_files(&ours, &self.message, &files, SendFlags::empty())?;
+        node_monitor::summon_for(self.sender, theirs)
+    }
+}
+
 /// Takes one message off the launcher's end, without waiting. `None` unless it is a whole node.
-pub fn receive(socket: impl AsFd, emulated_network: Option<&EmulatedNetwork>) -> Option<NodeControl> {
+pub fn receive(
+    socket: impl AsFd,
+    emulated_network: Option<&EmulatedNetwork>,
+) -> Option<Result<NodeControl, OtherBuild>> {
     let mut message = [0; HANDOVER_BYTES];
-    let (bytes, files) = receive_with_files(socket, &mut message)?;
+    let (bytes, files, sender) = receive_with_files(socket, &mut message)?;
     let handover = postcard::from_bytes::<Handover>(&message[..bytes]).ok();
-    let Handover { secret, spares, timeouts, outage_deadline, .. } =
-        handover.filter(|handover| handover.build == hash(BUILD))?;
+    let Some(Handover { secret, spares, timeouts, outage_deadline, .. }) =
+        handover.filter(|handover| handover.build == hash(build_name()))
+    else {
+        return Some(Err(OtherBuild { message: message[..bytes].into(), files, sender: sender? }));
+    };
     let [modex, control @ ..]: [OwnedFd; 1 + ControlFiles::COUNT] = files.try_into().ok()?;
     let JobOverview { directory, node, .. } = JobOverview::read(modex.into())?;
     let files = ControlFiles::open(control).ok()?;
     let (directory, secret) = (Arc::new(directory), Secret::from_bytes(secret));
     let emulated_network = emulated_network.cloned();
-    Some(NodeControl::new(
+    Some(Ok(NodeControl::new(
         files,
         AgentSetup { directory, node, secret, spares, timeouts, outage_deadline, emulated_network },
-    ))
+    )))
 }

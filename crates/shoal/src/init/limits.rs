@@ -10,7 +10,7 @@ pub const KNOCK_TIMEOUT: Duration = Duration::from_millis(500);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
 /// Room for a hello and its MAC.
-pub const HELLO_BYTES: usize = 96;
+pub const HELLO_BYTES: usize = 112;
 
 /// What a node leader passes to each follower: the modex, the node's memory and its control files.
 pub const PASSED_FILES: usize = 2 + shoal_transport::control::ControlFiles::COUNT;
@@ -57,3 +57,6 @@ pub const EXECUTABLE_CHUNK_BYTES: u64 = 64 << 10;
 
 /// How long a node leader waits for its neighbours' messages by RDMA. They may get the last record seconds after it does.
 pub const RDMA_CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The ports of a respawned process: its own, its agent's, and the one from which it applies.
+pub const NEWCOMER_PORTS: usize = 3;

@@ -18,6 +18,7 @@
 
 mod address;
 pub mod calibration;
+mod command;
 mod cores;
 mod default_interface;
 mod descriptors;
@@ -59,10 +60,11 @@ pub use self::launcher::defer_to_rank_0;
 pub use self::modex::{JobOverview, MODEX_NAME};
 use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};
-pub use self::program::hash_executable;
+pub use self::program::{hash_executable, read_scripts};
 use self::records::{Record, Resident};
 use self::sample::Sample;
 use self::settings::{Join, Settings, Transport};
+pub use self::terms::build_name;
 use self::ticket::Ticket;
 pub use self::transport::{Attempt, TransportChoice};
 pub(crate) use self::udp_check::check_udp;
@@ -122,6 +124,10 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
             eprintln!("shoal: a respawned process gives up: {error}");
             pmi.withdraw();
             std::process::exit(0)
+        }
+        // It is the launch that is refused, whatever error handler the program has.
+        (Err(error @ StartupError::OtherCommand { .. }), Some(pmi)) => {
+            crate::progress::ending::refuse_to_start(pmi, &error.to_string())
         }
         (result, _) => result,
     }
@@ -198,7 +204,7 @@ fn join_under(
     {
         Some(pmi) => {
             let wants_check = matches!(settings.transport, Transport::Auto(_)) && myself.provider.is_some();
-            let proposal = terms::text(settings) + if wants_check { CHECK_RDMA } else { "" };
+            let proposal = terms::text(settings, me) + if wants_check { CHECK_RDMA } else { "" };
             let (own_secret, first_terms) = records::share_secret(pmi, &proposal)?;
             let checked = first_terms.ends_with(CHECK_RDMA).then_some(&mut attempt);
             terms::compare(pmi, &first_terms, settings, &record.name)?;

@@ -92,7 +92,7 @@ impl NodeLeader {
         let mut followers = Vec::new();
         pmi.enter_fence()?;
         while first_readable(&[pmi.as_fd(), self.listener.as_fd()], self.deadline)? == 1 {
-            if let Some((_, lines)) = receive_with_files(&self.listener, &mut [0]) {
+            if let Some((_, lines, _)) = receive_with_files(&self.listener, &mut [0]) {
                 // The kernel drops descriptors that the receiver has no room for.
                 followers.extend(self.receive(lines.first().ok_or(Errno::MFILE)?, gifts));
             }
@@ -161,7 +161,7 @@ fn datagram_socket() -> Result<OwnedFd, Errno> {
 /// The node leader, and the files that it passes. `None` if it hung up without an answer.
 fn receive_gifts(socket: &OwnedFd) -> Option<(Process, Vec<OwnedFd>)> {
     let mut answer = [0; size_of::<MacTag>() + size_of::<Process>()];
-    let (_, gifts) = receive_with_files(socket, &mut answer)?;
+    let (_, gifts, _) = receive_with_files(socket, &mut answer)?;
     Some((Process::from_le_bytes(*answer.last_chunk()?), gifts))
 }
 

@@ -4,12 +4,16 @@
 //! chooses among programs.
 
 use std::env;
-use std::fs::File;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
 use shoal_engine::{Process, hash};
+use shoal_os::{arguments, own_libraries};
 use shoal_pmi::Bootstrap;
 
 use super::StartupError;
@@ -17,16 +21,41 @@ use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
 use super::settings::Settings;
 
-/// A hash of this process's executable, of its name and arguments, of its launcher's number for the program, and of its
-/// role. Unless that is given it is the working directory, since the same command may read other input elsewhere.
-pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<u64, StartupError> {
-    let mut words: Vec<_> = env::args_os().collect();
-    if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
-        words[0] = name.to_owned();
-    }
-    let role = settings.role.clone().ok_or_else(|| env::current_dir().ok());
+/// A hash of a process's code, of its name and arguments, of its launcher's number for the program, and of its role.
+/// Unless that is given it is the working directory, since the same command may read other input elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// With the directory's path, which may be the same on other machines.
+    pub by_path: u64,
+    /// With its inode, which outlasts a renaming.
+    pub by_inode: u64,
+}
+
+pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<Fingerprint, StartupError> {
     // An executable that may be run but not read is known by its name alone.
-    Ok(hash((hash_executable().ok(), words, role, pmi.program()?.or(settings.program).unwrap_or(0))))
+    let code = (hash_executable().ok(), own_libraries::hashes(), read_scripts());
+    let program = hash((code, name(), arguments(), pmi.program()?.or(settings.program).unwrap_or(0)));
+    // Machines number a shared device differently, so that counts only where there is no time of birth.
+    let inode = fs::metadata(".").ok().map(|it| (it.ino(), it.created().map_err(|_| it.dev())));
+    let (role, path) = (settings.role.as_ref(), env::current_dir().ok());
+    Ok(Fingerprint {
+        by_path: hash((program, role.ok_or(&path))),
+        by_inode: hash((program, role.ok_or(inode.ok_or(&path)))),
+    })
+}
+
+pub fn name() -> Option<&'static OsStr> {
+    Path::new(arguments::original().first()?).file_name()
+}
+
+pub fn arguments() -> &'static [OsString] {
+    arguments::original().get(1..).unwrap_or_default()
+}
+
+/// The text of the Python scripts that the command names.
+pub fn read_scripts() -> Vec<u8> {
+    let is_script = |word: &&OsString| Path::new(word).extension().is_some_and(|it| it == "py");
+    arguments::original().iter().filter(is_script).flat_map(fs::read).flatten().collect()
 }
 
 /// Hashes the executable's contents, since machines may keep one program at different paths, or different

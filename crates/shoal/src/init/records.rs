@@ -11,6 +11,7 @@ use shoal_pmi::Bootstrap;
 
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
+use super::program::Fingerprint;
 use super::sample::Sample;
 use crate::directory::{Arrival, Interface, Node, Secret};
 
@@ -35,9 +36,9 @@ pub struct Resident {
     pub pid: u32,
     /// Offered if the process is willing to expose its buffers for single copy.
     pub sample: Option<Sample>,
-    /// Its [fingerprint](super::program::fingerprint), in a job with spares. To stay short, a record leaves out one that is
+    /// Only in a job with spares. To stay short, a record leaves out one that is
     /// the same as the previous resident's.
-    pub program: Option<u64>,
+    pub program: Option<Fingerprint>,
     /// The [fingerprint](super::Attempt::fingerprint) of its libfabric provider, if it has one that works.
     pub provider: Option<u16>,
 }
@@ -83,8 +84,12 @@ impl Record {
         }
     }
 
-    /// Each resident, with its program's fingerprint.
+    /// Each resident, with what it shares with all that run its program.
     pub fn programs(&self) -> impl Iterator<Item = (Process, Option<u64>)> {
+        self.fingerprints().map(|(process, fingerprint)| (process, fingerprint.map(|it| it.by_path)))
+    }
+
+    pub fn fingerprints(&self) -> impl Iterator<Item = (Process, Option<Fingerprint>)> {
         self.residents.iter().scan(None, |program, resident| {
             *program = resident.program.or(*program);
             Some((resident.process, *program))

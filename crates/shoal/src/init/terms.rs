@@ -7,21 +7,23 @@ use std::{process, thread};
 
 use shoal_pmi::Bootstrap;
 
-use super::StartupError;
 use super::limits::REPORTER_TIMEOUT;
+use super::{StartupError, command};
 use crate::init::settings::Settings;
 
-/// The version, and a hash of the sources that `build.rs` makes.
-pub const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " from sources ", env!("SOURCES_HASH"));
+/// The version, and a hash of the sources that `build.rs` makes. It is kept in one piece in the library, where `strings` finds it.
+pub fn build_name() -> &'static str {
+    std::hint::black_box(concat!(env!("CARGO_PKG_VERSION"), " from sources ", env!("SOURCES_HASH")))
+}
 
 /// Each process whose terms differ puts its rank here. The one that stays speaks for all.
 const DISSENT_KEY: &str = "shoal-dissent";
 
 /// The terms, each with the name that an error gives it. None has a line break. The build is first, since it
-/// decides on the rest. It is kept in one piece in the library, where `strings` finds it.
+/// decides on the rest.
 fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
     vec![
-        ("the build of Shoal", std::hint::black_box(BUILD).into()),
+        ("the build of Shoal", build_name().into()),
         ("SHOAL_ALGORITHM", settings.algorithm.clone().unwrap_or("unset".into())),
         ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
         ("SHOAL_JOIN_DIR", is_set(&settings.join_directory)),
@@ -45,17 +47,21 @@ fn is_set<T>(setting: &Option<T>) -> String {
     if setting.is_some() { "set" } else { "unset" }.into()
 }
 
-/// This process's terms, a line for each.
-pub fn text(settings: &Settings) -> String {
-    terms(settings).into_iter().map(|(_, value)| value + "\n").collect()
+/// This process's terms, a line for each. Rank 0 adds one for its command.
+pub fn text(settings: &Settings, rank: usize) -> String {
+    let values = terms(settings).into_iter().map(|(_, value)| value);
+    values.chain((rank == 0).then(command::describe)).map(|line| line + "\n").collect()
 }
 
 /// How this process differs from rank 0, whose terms are `text`.
 fn difference(text: &str, settings: &Settings, rank: usize, node: &str) -> Option<StartupError> {
     let mut lines = text.lines();
-    terms(settings).into_iter().find_map(|(name, own)| {
+    let other_terms = terms(settings).into_iter().find_map(|(name, own)| {
         let first = lines.next().unwrap_or("unknown").to_owned();
         (own != first).then(|| StartupError::OtherTerms { name, first, own, rank, node: node.into() })
+    });
+    other_terms.or_else(|| {
+        command::differs(lines.next()?).then(|| StartupError::OtherCommand { rank, node: node.into() })
     })
 }
 

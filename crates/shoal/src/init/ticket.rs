@@ -7,9 +7,11 @@
 //!
 //! The files only lead to the job. Its vote decides who a newcomer is, so stale ones do no harm.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -19,11 +21,13 @@ use shoal_engine::Admission;
 use shoal_pmi::Bootstrap;
 
 use super::StartupError::{self, CannotJoin};
+use super::limits::NEWCOMER_PORTS;
 use super::modex::{self, Writer};
+use super::program::Fingerprint;
 use super::records::{self, Record, encode};
-use super::settings::{Address, Settings};
+use super::settings::{Address, Join, Settings};
 use super::{TransportChoice, terms};
-use crate::control;
+use crate::control::{self, Reception};
 use crate::directory::{Arrival, Node, SECRET_BYTES, Secret};
 
 const TICKET_FILE: &str = "ticket";
@@ -93,7 +97,29 @@ impl Ticket {
         if settings.addresses.is_empty() {
             settings.addresses.extend(self.route().map(Address::Ip));
         }
+        settings.ports = own.ports.clone().map(|ports| self.unused(ports));
         settings
+    }
+
+    /// The ports above those of all agents, if that leaves plenty. A newcomer that took the port of an agent that has ended
+    /// would keep other newcomers from seeing so.
+    fn unused(&self, ports: RangeInclusive<u16>) -> RangeInclusive<u16> {
+        let highest = self.nodes().map(|(_, node)| node.agent_port).filter(|port| ports.contains(port)).max();
+        let mut hosts = HashMap::<_, usize>::new();
+        for record in &self.records {
+            *hosts.entry(record.node().ip()).or_default() += record.residents.len();
+        }
+        let plenty = NEWCOMER_PORTS * hosts.into_values().max().unwrap_or(0);
+        highest
+            .map(|port| port.saturating_add(1)..=*ports.end())
+            .filter(|rest| rest.len() > plenty)
+            .unwrap_or(ports)
+    }
+
+    /// All that the job has had, with their numbers.
+    fn nodes(&self) -> impl Iterator<Item = (usize, Node)> {
+        let founders = self.records.iter().map(Record::node).enumerate();
+        founders.chain(arrivals(&self.folder).map(|(number, arrival)| (number, arrival.node)))
     }
 
     /// This machine's address on the route to the job's first node. Nothing is sent.
@@ -111,22 +137,23 @@ impl Ticket {
         deadline: Instant,
     ) -> Result<File, StartupError> {
         self.check(own, settings).map_err(CannotJoin)?;
-        let founders = self.records.iter().map(Record::node).enumerate();
-        let nodes = founders.chain(arrivals(&self.folder).map(|(number, arrival)| (number, arrival.node)));
         let sponsor = |(number, node): (usize, Node)| (number, SocketAddr::new(node.ip(), node.agent_port));
         let mut sponsors: Vec<_> =
-            nodes.filter(|(_, node)| !node.interfaces.is_empty()).map(sponsor).collect();
+            self.nodes().filter(|(_, node)| !node.interfaces.is_empty()).map(sponsor).collect();
         // The latest nodes are the likeliest to be there still.
         sponsors.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
         let arrival = own.arrival();
+        let is_respawned = settings.join == Join::Alone;
+        let outage_end = Instant::now().checked_add(settings.outage_deadline).filter(|_| is_respawned);
         let reason = match control::apply(
             &arrival,
             &sponsors,
             &self.secret(),
             settings.ports.clone(),
-            deadline,
+            outage_end.map_or(deadline, |end| end.max(deadline)),
+            is_respawned,
         )? {
-            Some(Admission::Granted(node)) => {
+            Reception::Answered(Admission::Granted(node)) => {
                 fs::write(self.folder.join(format!("{NODE_PREFIX}{node}")), arrival.encode())
                     .map_err(|cause| StartupError::JoinDirectory(self.folder.clone(), cause))?;
                 let size = self.records.iter().map(|record| record.residents.len()).sum();
@@ -138,12 +165,13 @@ impl Ticket {
                     &self.secret(),
                 );
             }
-            Some(Admission::Pending) => {
+            Reception::Answered(Admission::Pending) => {
                 "it has had no quorum to vote on that; try again, or raise SHOAL_STARTUP_DEADLINE"
             }
-            Some(Admission::NoRoom) => "it has used all of its vacancies (SHOAL_VACANCIES)",
-            Some(Admission::TooLate) => "it is ending",
-            None => {
+            Reception::Answered(Admission::NoRoom) => "it has used all of its vacancies (SHOAL_VACANCIES)",
+            Reception::Answered(Admission::TooLate) => "it is ending",
+            Reception::Ended => "it has ended",
+            Reception::Silence => {
                 "none of its nodes answers; it has ended, or UDP does not pass from this node's SHOAL_ADDRESS"
             }
         };
@@ -155,6 +183,12 @@ impl Ticket {
         let room = self.records.iter().map(|record| record.residents.len()).max().unwrap_or(0);
         let rails = self.records[0].interfaces.len();
         let program = self.records.iter().flat_map(Record::programs).max().and_then(|(_, program)| program);
+        let mut alike: Vec<_> =
+            self.records.iter().flat_map(Record::fingerprints).filter_map(|it| it.1).collect();
+        alike.retain(|it| Some(it.by_path) == program);
+        let fits = |own: Fingerprint| {
+            alike.iter().any(|it| it.by_path == own.by_path || it.by_inode == own.by_inode)
+        };
         if !settings.timeouts {
             Err("it holds no votes, since SHOAL_TIMEOUTS is off".into())
         } else if own.residents.len() > room {
@@ -164,8 +198,8 @@ impl Ticket {
                 "its nodes have {rails} entries in SHOAL_ADDRESS, and this one has {}",
                 own.interfaces.len()
             ))
-        } else if own.programs().any(|(_, own)| own != program) {
-            Err("its spares run another program, have other arguments, or have another working directory or SHOAL_ROLE".into())
+        } else if !own.fingerprints().all(|(_, own)| own.is_some_and(fits)) {
+            Err("its spares run another program or other libraries, have other arguments, or have another working directory or SHOAL_ROLE".into())
         } else if !own.may_fetch
             && own.residents.len() > 1
             && self.records.iter().all(|record| record.may_fetch)

@@ -228,7 +228,8 @@ impl State {
 
     /// Follows a pass over all sources: runs the timers and answers `shoal status`.
     pub fn run_timers(&mut self, has_moved: bool, now: Instant) {
-        if has_moved || self.is_tick_due(now) {
+        // The end of a suspension moves nothing, and no tick is due for the deadlines that it has put off.
+        if has_moved || self.is_tick_due(now) || self.queues.has_timeouts() != self.engine.config().timeouts {
             self.tick(now);
         }
         self.answer_questions();
@@ -305,6 +306,7 @@ impl State {
 
     pub fn tick(&mut self, now: Instant) {
         self.alarm.go_stale();
+        self.engine.set_timeouts(self.queues.has_timeouts());
         let delay = self.engine.tick();
         let memory_deadline = self.idle_memory.tick(&mut self.engine, now);
         self.next_tick = delay.map(|delay| now + delay).into_iter().chain(memory_deadline).min();

@@ -75,7 +75,9 @@ impl Job {
         // A node's leader has just freed every node's record.
         shoal_os::process::trim_heap();
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
-        let world = runtime.wait_for_world();
+        // Most programs set their handlers only after `MPI_Init`, so a spare has none for a signal that is meant for the ranks.
+        let wait = || runtime.wait_for_world();
+        let world = if is_replacement { shoal_os::launch::outliving_user_signals(wait) } else { wait() };
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
             runtime.profiler.get_or_init(|| profiler);
         }

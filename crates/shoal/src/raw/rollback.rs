@@ -86,6 +86,10 @@ impl Comm {
         }));
     }
 
+    pub(crate) fn has_timeouts(&self) -> bool {
+        self.runtime.poll(|engine| engine.config().timeouts)
+    }
+
     pub(crate) fn vacancies(&self) -> usize {
         self.runtime.poll(|engine| engine.vacancies(self.comm))
     }

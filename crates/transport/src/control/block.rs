@@ -103,6 +103,10 @@ impl Block {
         until_ms > 0 && self.now() < Duration::from_millis(until_ms)
     }
 
+    pub fn suspension(&self) -> Duration {
+        Duration::from_millis(self.word(SUSPENSION).load(Relaxed)).saturating_sub(self.now())
+    }
+
     /// What a process's heartbeat thread [holds](life::hold).
     pub fn life(&self, local: usize) -> Region {
         self.arena.mapped.slice(line(local) + LIFE, life::BYTES)

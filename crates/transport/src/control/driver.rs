@@ -143,6 +143,11 @@ impl Driver<'_> {
         self.control.files.block.suspend_timeouts(time);
     }
 
+    /// What is left of that time.
+    pub fn suspension(&self) -> Duration {
+        self.control.suspension()
+    }
+
     /// Writes to the holder on another node.
     pub fn send_note(&mut self, node: usize, message: &[u8]) {
         self.network.send(Kind::Note, node, message);

@@ -75,5 +75,8 @@ pub const LAST_WORD_GRACE: Duration = Duration::from_secs(30);
 /// How often a newcomer repeats its application. Its sponsor spends a tenth of its budget of packets on that.
 pub const APPLICATION_PERIOD: Duration = Duration::from_millis(50);
 
-/// After how long without an answer a newcomer takes the job to be over.
+/// After how long without an answer a newcomer also asks its sponsors' hosts whether they have ended.
+pub const APPLICATION_SUSPICION: Duration = Duration::from_millis(500);
+
+/// After how long without an answer a newcomer that was started by hand gives up.
 pub const APPLICATION_SILENCE: Duration = Duration::from_secs(10);

@@ -66,6 +66,11 @@ impl ControlQueues {
 }
 
 impl NodeControl {
+    /// For how much longer the job's owner has suspended the node's timeouts.
+    pub fn suspension(&self) -> std::time::Duration {
+        self.files.block.suspension()
+    }
+
     pub(super) fn has_timeouts(&self) -> bool {
         self.setup.timeouts && !self.files.block.are_timeouts_suspended()
     }

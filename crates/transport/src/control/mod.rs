@@ -33,7 +33,7 @@ use shoal_engine::{Process, Vitals};
 use shoal_os::descriptor::{Checked, await_input};
 use socket2::Socket;
 
-pub use self::application::apply;
+pub use self::application::{Reception, apply};
 use self::block::{Block, HolderBuffers};
 pub use self::driver::Driver;
 pub use self::heartbeat::HeartbeatThread;

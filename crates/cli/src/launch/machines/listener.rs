@@ -1,7 +1,7 @@
 //! Where a supervisor accepts connections. A caller without the secret gets no further than this.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Weak};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal::directory::Secret;
+use shoal::init::build_name;
 use shoal::net::listeners;
 use shoal_os::process::thread_with_stack;
 
@@ -17,7 +18,10 @@ use super::channel::Channel;
 use super::roll::{Entry, Terms};
 use crate::launch::limits::{RECONNECT, STACK_BYTES, STRANGERS};
 
-/// What a caller says first.
+/// The build of a launcher that knows no greeting.
+const NAMELESS: &str = "an earlier release";
+
+/// What a caller says.
 #[derive(Serialize, Deserialize)]
 pub enum Call {
     /// To machine 0, which gives an [`Answer`] within `timeout`.
@@ -26,6 +30,9 @@ pub enum Call {
     Attach { machine: usize, job: u64 },
     /// To a machine 0 that may have been restarted: the job of this name still runs on this machine.
     Running { machine: usize, name: u64 },
+    /// The name of its build, which comes before any other call. The answer is the name of the listener's.
+    /// Every release must keep this in its place, since it is all that two builds understand of each other.
+    Greeting(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +63,7 @@ impl Entrance {
     }
 }
 
-/// The calls of those who know the secret.
+/// The calls of those who know the secret. Of another build's there is only the greeting.
 pub struct Listener(Receiver<(Call, Channel)>);
 
 impl Listener {
@@ -80,6 +87,24 @@ impl Listener {
         let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, name));
         thread_with_stack(STACK_BYTES).spawn(refuse).map(drop)
     }
+}
+
+/// The caller's part of the greeting. It fails with `Unsupported` if the listener is of another build.
+pub fn greet(channel: &mut Channel) -> io::Result<()> {
+    channel.sending.send(&Call::Greeting(build_name().into()))?;
+    let build: String = match channel.receiving.receive() {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => NAMELESS.into(),
+        answer => answer?,
+    };
+    if build == build_name() {
+        Ok(())
+    } else {
+        Err(io::Error::new(ErrorKind::Unsupported, two_builds(&build, build_name())))
+    }
+}
+
+pub fn two_builds(theirs: &str, own: &str) -> String {
+    format!("its build of Shoal is {theirs}, and this machine's is {own}")
 }
 
 /// Answers a caller while the job of this `name` runs. One with another name is early for the next job, and may call again.
@@ -111,7 +136,17 @@ fn admit(listener: &TcpListener, room: usize, secret: &Secret, calls: &Sender<(C
         let (secret, calls) = (secret.clone(), calls.clone());
         let _ = thread_with_stack(STACK_BYTES).spawn(move || {
             let mut channel = Channel::answer(Arc::clone(&caller), &secret).ok()?;
-            calls.send((channel.receiving.receive().ok()?, channel)).ok()
+            let build = match channel.receiving.receive() {
+                Ok(Call::Greeting(build)) => channel.sending.send(&build_name()).ok().map(|()| build)?,
+                Err(error) if error.kind() != ErrorKind::Other => return None,
+                _ => {
+                    let _ = channel.sending.send(&Answer::Refused(two_builds(build_name(), NAMELESS)));
+                    NAMELESS.into()
+                }
+            };
+            let call =
+                if build == build_name() { channel.receiving.receive().ok()? } else { Call::Greeting(build) };
+            calls.send((call, channel)).ok()
         });
     }
 }

@@ -58,7 +58,7 @@ pub struct Machines {
     #[arg(long, value_name = "IP|INTERFACE,...", value_parser = addresses)]
     address: Option<Addresses>,
 
-    /// The ports to listen on: one for each process and one more [default: any]
+    /// The ports to listen on: one for each process (three with --respawn) and node, and one more [default: any]
     #[arg(long, value_name = "LOW-HIGH", value_parser = ports)]
     ports: Option<RangeInclusive<u16>>,
 

@@ -38,7 +38,7 @@ pub struct ChildRank {
     /// How the proxy's own child has ended, until that is reported.
     pub ending: Option<Ending>,
     pub is_child_stopped: bool,
-    is_reported_stopped: bool,
+    pub is_reported_stopped: bool,
     pub session: Session,
     /// Indexed by [`Stream`].
     pub lines: [Lines; 2],

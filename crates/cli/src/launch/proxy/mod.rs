@@ -72,6 +72,8 @@ struct Proxy {
     next_poll: Option<Instant>,
     /// Whether Ctrl-Z has suspended the job.
     is_suspended: bool,
+    /// The last [`Report::Suspension`].
+    has_reported_suspension: bool,
     /// The processes that were reading a pipe when a signal came.
     filters: HashSet<Pid>,
     /// Set by the order to finish.
@@ -144,6 +146,7 @@ impl Proxy {
             chunk,
             next_poll: None,
             is_suspended: false,
+            has_reported_suspension: false,
             filters: HashSet::new(),
             lingering: None,
         })
@@ -220,6 +223,7 @@ impl Proxy {
                     return Ok(());
                 }
             }
+            self.watch_suspension();
             if std::mem::replace(&mut was_behind, self.is_supervisor_behind()) != was_behind {
                 let interest = if was_behind { epoll::EventFlags::empty() } else { epoll::EventFlags::IN };
                 epoll::modify(&self.epoll, &self.pipes, PIPES, interest)?;
@@ -311,6 +315,17 @@ impl Proxy {
 
     fn poll_within(&mut self, time: Duration) {
         self.next_poll = self.next_poll.into_iter().chain([Instant::now() + time]).min();
+    }
+
+    fn watch_suspension(&mut self) {
+        let has_stopped_rank = self.child_ranks.iter().any(|child| child.is_reported_stopped);
+        let is_on = has_stopped_rank && self.standby.are_timeouts_suspended();
+        if std::mem::replace(&mut self.has_reported_suspension, is_on) != is_on {
+            self.report(Report::Suspension(is_on));
+        }
+        if has_stopped_rank {
+            self.poll_within(TICK);
+        }
     }
 
     fn poll_wrapped(&mut self) {

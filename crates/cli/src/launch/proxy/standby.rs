@@ -66,8 +66,12 @@ impl Standby {
                     Timespec::try_from(STANDBY_INTERVAL).ok().as_ref(),
                 );
                 let mut nodes = lock(&shared);
-                let received = handover::receive(&ours, emulated_network.as_ref());
-                nodes.living.extend(received.into_iter().map(|node| (Arc::new(node), 0)));
+                match handover::receive(&ours, emulated_network.as_ref()) {
+                    Some(Ok(node)) => nodes.living.push((Arc::new(node), 0)),
+                    // If that fails, the node's death will look like silence.
+                    Some(Err(node)) => drop(node.pass_on()),
+                    None => {}
+                }
                 nodes.announce_ended();
             }
         })?;
@@ -77,6 +81,10 @@ impl Standby {
     /// What ranks find in `SHOAL_HANDOVER`.
     pub fn descriptor(&self) -> RawFd {
         self.theirs.as_raw_fd()
+    }
+
+    pub fn are_timeouts_suspended(&self) -> bool {
+        lock(&self.nodes).living.iter().any(|(node, _)| !node.suspension().is_zero())
     }
 
     /// Spares the job the time until the next look at a rank that has ended.

@@ -22,11 +22,13 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
             Answer::Sightings(page.iter().map(|slot| slot.read().map(sight).unwrap_or_default()).collect())
         }
         Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
-        Question::FailedNodes => Answer::FailedNodes(bits(holder.agent().failed_nodes())),
+        Question::FailedNodes => Answer::Nodes(bits(holder.agent().failed_nodes())),
         Question::SuspendTimeouts(time) => {
             holder.suspend_timeouts(time);
-            Answer::FailedNodes(bits(holder.agent().failed_nodes()))
+            Answer::Nodes(bits(holder.agent().failed_nodes()))
         }
+        Question::Suspension => Answer::Suspension(holder.suspension()),
+        Question::HeardNodes(time) => Answer::Nodes(bits(holder.agent().nodes_heard_within(time))),
         Question::For(process, _) => {
             if let Ok(local) = residents.binary_search(&process) {
                 holder.deliver(local, &encode(&Delivery::Question(message)));
@@ -72,11 +74,7 @@ pub fn answer_from_call(
 fn waits(engine: &mut RealEngine) -> Option<Waits> {
     let history = engine.fabric().recorder().history()?;
     let (call, most) = (history.current()?, LISTED_MESSAGES + 1);
-    let mut unmatched = match call.call_kind {
-        // The record has only one request of a list, so any that is pending may be meant.
-        CallKind::Wait { .. } => engine.unmatched(|_| true, most)?,
-        _ => engine.unmatched(|request| request >= call.first_request, most)?,
-    };
+    let mut unmatched = engine.unmatched(|request| may_wait_for(call, request), most)?;
     if let CallKind::Probe { from, tag } = call.call_kind {
         unmatched.extend(engine.unmatched_probe(call.comm, from, tag));
     }
@@ -84,6 +82,18 @@ fn waits(engine: &mut RealEngine) -> Option<Waits> {
         unmatched.clear();
     }
     Some(Waits { for_ns: nanoseconds(history.read.saturating_sub(call.entered)), unmatched, site: None })
+}
+
+/// The record of a wait has only one request of a list, so any that is pending may be meant.
+fn may_wait_for(call: &Record, request: u64) -> bool {
+    matches!(call.call_kind, CallKind::Wait { .. }) || request >= call.first_request
+}
+
+fn senders(engine: &mut RealEngine) -> Option<Vec<u8>> {
+    let history = engine.fabric().recorder().history()?;
+    let call = history.current()?;
+    let probed = matches!(call.call_kind, CallKind::Probe { from: None, .. }).then_some(call.comm);
+    Some(bits(engine.wildcard_senders(|request| may_wait_for(call, request), probed)))
 }
 
 #[cold]
@@ -97,6 +107,7 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
             comms.into_iter().take(LISTED_COMMS).filter_map(|comm| engine.standing(comm)).collect(),
         ),
         Query::Waits { .. } => Answer::Waits(waits(engine)),
+        Query::Senders => Answer::Group(senders(engine).unwrap_or_default()),
         Query::Group(comm) => Answer::Group(members(engine, comm)),
     }
 }

@@ -34,7 +34,7 @@ pub struct ControlMessage {
     pub question: Question,
 }
 
-/// What a node can be asked.
+/// What a node can be asked. New questions and answers go last, so that a job of an earlier build still understands the rest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// What are your processes doing? They come in pages, of which this is the number.
@@ -50,6 +50,10 @@ pub enum Question {
     SuspendTimeouts(std::time::Duration),
     /// Pass this on to one of your processes.
     For(Process, Query),
+    /// For how much longer are your timeouts suspended?
+    Suspension,
+    /// Of which nodes have you had a sign of life within this time?
+    HeardNodes(std::time::Duration),
 }
 
 /// What only a process's own engine knows.
@@ -69,6 +73,8 @@ pub enum Query {
         /// Whether to wake the thread that is in it, which alone can tell where it was called from.
         wants_site: bool,
     },
+    /// Who might yet send a message that your current call would take from any source?
+    Senders,
 }
 
 /// The answer to a [`Question`].
@@ -82,11 +88,13 @@ pub enum Answer {
     /// A bit for each process of the job.
     Group(Vec<u8>),
     /// A bit for each node of the job.
-    FailedNodes(Vec<u8>),
+    Nodes(Vec<u8>),
     /// The paths that the node has timed lately.
     Paths(Vec<Path>),
     /// `None` if the process is in no call, or has data on its way.
     Waits(Option<Waits>),
+    /// Zero if the timeouts are in force.
+    Suspension(std::time::Duration),
 }
 
 /// What a call waits for.
@@ -145,6 +153,8 @@ pub enum Health {
     Dead,
     /// Its node does not answer, and another knows that all processes there have died or been left out.
     Gone,
+    /// Its node does not answer, but another still hears it.
+    Unreachable,
 }
 
 /// A collective that a process has started.

@@ -34,7 +34,9 @@ impl Client {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     "it has another secret, or another version of Shoal".into()
                 }
+                Err(error) if error.kind() == ErrorKind::Unsupported => error.to_string(),
                 Err(error) => {
+                    refused_since = None;
                     ensure!(
                         Instant::now() < self.deadline,
                         "machine 0 did not answer at {} in {} ({error}); see --rendezvous-deadline",

@@ -7,6 +7,7 @@
 mod enrol;
 mod preside;
 
+use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
@@ -28,7 +29,7 @@ use super::{Listening, Machines, marks};
 use crate::launch::limits::{
     CALL_TIMEOUT, FIRST_CALL_TIMEOUT, LINK_TIMEOUT, RECONNECT, RESERVED_FILES, STRANGERS, SUCCESSION,
 };
-use crate::launch::{Site, capacity, signals};
+use crate::launch::{Program, Site, capacity, signals};
 use crate::shape::{Placement, Shape};
 
 /// This machine's place among the others, once all have come.
@@ -90,11 +91,22 @@ impl Departure {
         );
         Ok(Self { options, secret, terms })
     }
+
+    /// The variable by which ranks find out whether their machines were given one command.
+    pub fn name_command(programs: &[Program]) -> (OsString, OsString) {
+        let words: Vec<_> = programs.iter().map(|program| &program.words).collect();
+        (shoal_pmi::COMMAND_VARIABLE.into(), format!("{:x}", fingerprint(words)).into())
+    }
 }
 
-/// Waits for all machines. This one holds `shape`.
-pub fn meet(departure: Departure, settings: &Settings, shape: Shape) -> Result<(Site, Meeting)> {
-    let client = Client::new(departure, settings, shape)?;
+/// Waits for all machines. This one holds `shape`, and may start so many `respawns`.
+pub fn meet(
+    departure: Departure,
+    settings: &Settings,
+    shape: Shape,
+    respawns: usize,
+) -> Result<(Site, Meeting)> {
+    let client = Client::new(departure, settings, shape, respawns)?;
     let Enrolled { roll, ip, listener, parent } =
         if client.me == 0 { client.preside()? } else { client.enrol()? };
     let children = listener.map_or(Ok(Vec::new()), |listener| client.await_children(listener, &roll))?;
@@ -105,9 +117,11 @@ pub fn meet(departure: Departure, settings: &Settings, shape: Shape) -> Result<(
 }
 
 impl Client {
-    fn new(departure: Departure, settings: &Settings, shape: Shape) -> Result<Self> {
+    fn new(departure: Departure, settings: &Settings, shape: Shape, respawns: usize) -> Result<Self> {
         let Departure { options, secret, terms } = departure;
-        let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + shape.0.len() + 1);
+        let ports = options.ports.or(settings.ports.clone());
+        // A respawned process has an agent of its own, and applies from one more port.
+        let needed = shape.ranks() + shape.0.len() + 1 + 2 * respawns.min(shape.ranks());
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
             "this machine needs {needed} ports; widen --ports"
@@ -172,7 +186,10 @@ impl Client {
     /// too, the network may be slow or may spoil signatures, so the last is plain and patient.
     fn call(&self, address: &str) -> io::Result<Channel> {
         let is_verdict = |error: &io::Error| {
-            matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::PermissionDenied)
+            matches!(
+                error.kind(),
+                ErrorKind::ConnectionRefused | ErrorKind::PermissionDenied | ErrorKind::Unsupported
+            )
         };
         match self.call_once(address, false, FIRST_CALL_TIMEOUT) {
             Err(error) if !is_verdict(&error) => self.call_once(address, true, SUCCESSION).or_else(|_| {
@@ -191,7 +208,8 @@ impl Client {
                 false => TcpStream::connect_timeout(&address, timeout),
             });
         }
-        Channel::call(stream?, &self.secret, timeout)
+        let mut channel = Channel::call(stream?, &self.secret, timeout)?;
+        listener::greet(&mut channel).map(|()| channel)
     }
 
     fn ip_or(&self, default: IpAddr) -> IpAddr {

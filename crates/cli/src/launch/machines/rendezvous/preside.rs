@@ -5,11 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use shoal::init::build_name;
 
 use super::{Client, Enrolled, pause};
 use crate::launch::limits::SUCCESSION;
 use crate::launch::machines::channel::Channel;
-use crate::launch::machines::listener::{Answer, Call, Entrance, Listener};
+use crate::launch::machines::listener::{Answer, Call, Entrance, Listener, two_builds};
 use crate::launch::machines::roll::{Entry, Roll, Terms, name_machines};
 use crate::launch::machines::tree;
 
@@ -71,7 +72,7 @@ impl Client {
 
     /// Takes calls until every seat but the first is taken, or any machine's deadline passes.
     fn fill(&self, seats: &mut [Option<Seat>], listener: &Listener) -> Result<()> {
-        let mut running_since = None;
+        let (mut running_since, mut refused) = (None, String::new());
         loop {
             let deadline = seats.iter().flatten().map(|seat| seat.deadline).fold(self.deadline, Instant::min);
             let is_late = deadline <= Instant::now();
@@ -83,7 +84,7 @@ impl Client {
                 }
                 ensure!(
                     !is_late,
-                    "{} did not come to the rendezvous in time; see --rendezvous-deadline",
+                    "{} did not come to the rendezvous in time; see --rendezvous-deadline{refused}",
                     name_machines(&missing)
                 );
             }
@@ -105,6 +106,10 @@ impl Client {
                     running_since.get_or_insert_with(Instant::now).elapsed() < SUCCESSION,
                     "the job is already running on machine {machine}, and machine 0 cannot join it again"
                 ),
+                // It may be of the next job, or come again once it has been upgraded.
+                Some((Call::Greeting(build), _)) => {
+                    refused = format!("; a caller was refused: {}", two_builds(&build, build_name()))
+                }
                 Some((Call::Attach { .. }, _)) | None => {}
             }
         }

@@ -1,0 +1,12 @@
+# A signal that the program handled killed all idle spares
+
+Case: `handled_signal_kills_idle_spares`. Found by a model that wrote none of the code, testing spares.
+
+**How it showed.** The ranks handled SIGUSR2, and the spares died of it. The next crash failed the job.
+
+**Cause.** A spare is still inside `MPI_Init`, and programs set their handlers after that.
+
+**Fix.** While it is idle, a spare ignores SIGUSR1, SIGUSR2, SIGALRM and the real-time signals, unless it has a handler.
+Requests to end still end it. Otherwise a machine with only spares could not be stopped, and a spare would take the place of ranks that had ended as they were asked to.
+
+**Test.** `an_idle_spare_outlives_a_signal_that_the_ranks_handle`, in `tests/suite/spares.rs`. It fails without the fix.

@@ -1,1 +1,0 @@
-int rate(void) { return RATE; }

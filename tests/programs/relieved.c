@@ -1,0 +1,46 @@
+/* A resilient loop of three ranks, which loses rank 1 in the way that the argument names. */
+#include "check.h"
+
+#include <signal.h>
+
+static volatile sig_atomic_t has_heard;
+
+static void hear(int number) { has_heard = number; }
+
+static int pass(void *way) {
+    int is_replacement, has_replacement, pids[3];
+    MPI_Comm_rank(WORLD, &rank);
+    MPIX_Is_replacement(&is_replacement);
+    int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
+    if (error || has_replacement)
+        return error;
+    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
+    if (rank != 1)
+        return MPI_Barrier(WORLD);
+    if (strcmp(way, "exit") == 0)
+        exit(2);
+    char command[200];
+    if (strcmp(way, "signal") == 0) {
+        /* Above a rank are its proxy, a guard and the launcher. */
+        sprintf(command, "trap '' USR2; kill -USR2 $(ps -o ppid= -p $(ps -o ppid= -p %d))", getppid());
+        CHECK(system(command) == 0, "could not signal the launcher");
+        while (!has_heard)
+            usleep(1000);
+        sleep(1);
+    } else if (strcmp(way, "all") == 0) {
+        kill(pids[0], SIGKILL);
+        kill(pids[2], SIGKILL);
+    } else {
+        sprintf(command, "set %d %d; kill -STOP $@; (sleep 13; kill -CONT $@) &", pids[0], pids[2]);
+        CHECK(system(command) == 0, "could not stop the others");
+    }
+    return raise(SIGKILL);
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    CHECK(signal(SIGUSR2, hear) == SIG_DFL, "MPI_Init has left a signal ignored");
+    CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
+    puts("finished");
+    return MPI_Finalize();
+}
