@@ -6,6 +6,6 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cause.** A stream whose lock was taken was passed over.
 
-**Fix.** The commit tries for 8 s, and then fails.
+**Fix.** The commit waits, and fails once the stream has stood still for 8 s.
 
 **Test.** `a_commit_waits_for_a_stream_that_another_thread_has_locked` in [rollback.rs](../../tests/suite/rollback.rs).

@@ -6,6 +6,7 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cause.** A rank jumped to the loop's vote, and an agreement outlives a revocation.
 
-**Fix.** Where a fault would jump, `MPIX_Comm_agree` is an allreduce and `MPIX_Comm_shrink` a duplicate. An agreement on an intercommunicator can still hang.
+**Fix.** A rank frees the pass's communicators before the vote, which ends their agreements. Making the agreement an allreduce was tried first.
+An independent trial showed that it then matched other collectives, and hung if the ranks' handlers differed.
 
 **Test.** `an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it` in [rollback.rs](../../tests/suite/rollback.rs).

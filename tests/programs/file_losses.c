@@ -19,7 +19,7 @@ enum { NEW = MPI_MODE_CREATE | MPI_MODE_RDWR, RECORDS = 300 };
 
 static MPI_File file;
 static _Atomic int files_synced, folders_synced;
-static _Atomic bool fails_to_close, lacks_inodes, stalls_in_write, dawdles_in_write;
+static _Atomic bool fails_to_sync, fails_to_close, lacks_inodes, stalls_in_write, dawdles_in_write;
 static _Atomic long writes_left = LONG_MAX;
 
 static void announce(const char *event) { close(creat(event, 0600)); }
@@ -34,7 +34,7 @@ int fsync(int descriptor) {
     struct stat about;
     fstat(descriptor, &about);
     S_ISDIR(about.st_mode) ? folders_synced++ : files_synced++;
-    return syscall(SYS_fsync, descriptor);
+    return fails_to_sync ? errno = EIO, -1 : syscall(SYS_fsync, descriptor);
 }
 
 int close(int descriptor) {
@@ -369,6 +369,9 @@ static void two_failed_writes(void) {
         CHECK(MPI_Wait(&requests[first], IGNORE) && MPI_Wait(&requests[!first], IGNORE), "a write has succeeded");
         CHECK(!MPI_File_get_position(file, &position) && position == 0, "it is at %lld", (long long)position);
     }
+    OK(MPI_File_iwrite(file, "a", 1, MPI_CHAR, &requests[0]) || MPI_File_iwrite(file, "b", 1, MPI_CHAR, &requests[1]));
+    OK(!MPI_Wait(&requests[0], IGNORE) || MPI_File_iwrite(file, "c", 1, MPI_CHAR, &requests[0]));
+    OK(!MPI_Wait(&requests[1], IGNORE) || !MPI_Wait(&requests[0], IGNORE) || MPI_File_get_position(file, &position) || position);
     OK(MPI_File_close(&file));
 }
 
@@ -381,7 +384,10 @@ static void records_with_longs(void) {
         OK(MPI_File_write(file, records, 2, record, IGNORE));
         close_and_expect_size("tide", 24);
     }
-    record = resized(MPI_LONG, sizeof(long)), MPI_Type_commit(&record), open_as("tide", NEW);
+    MPI_Aint extent;
+    MPI_Type_create_hvector(2, 3, 4 * 12, record, &record), open_as("tide", NEW), view(0, MPI_BYTE, MPI_BYTE, "external32");
+    CHECK(!MPI_File_get_type_extent(file, record, &extent) && extent == 7 * 12, "a stride is lost");
+    record = resized(MPI_LONG, sizeof(long)), MPI_Type_commit(&record);
     CHECK(MPI_File_set_view(file, 0, record, record, "external32", MPI_INFO_NULL), "an etype has gained holes");
     OK(MPI_File_close(&file));
 }
@@ -398,7 +404,7 @@ static void outlive_last_rank(void) {
 
 static void close_after_shrink(void) {
     OK(MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file));
-    outlive_last_rank();
+    outlive_last_rank(), fails_to_sync = argument;
     MPI_File_close(&file);
 }
 

@@ -173,7 +173,8 @@ fn a_record_without_holes_gains_none_in_external32() {
 }
 
 #[test]
-fn closing_a_file_after_a_recovery_does_not_fail_the_job() {
+fn closing_a_file_after_a_recovery_fails_the_job_only_if_the_disk_fails() {
+    assert_unhandled(&under_faults("close_after_shrink 1", ""));
     let run = under_faults("close_after_shrink", "");
     assert!(run.status.success(), "{run}");
 }

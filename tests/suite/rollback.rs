@@ -90,14 +90,15 @@ fn a_name_that_had_a_count_of_0_restores_nothing_after_a_recovery() {
 }
 
 #[test]
-fn a_spares_late_array_goes_back_to_its_first_value_with_the_disk() {
+fn a_spare_takes_no_late_array_back_to_an_older_checkpoint() {
     let site = Site::new();
     let run = site
         .job("VICTIMS=2 SHOAL_CHECKPOINT_INTERVAL=1h", &Program::test("rollback"), "late_array_of_a_spare")
         .layout("4x1")
         .options("--spares 3")
         .run();
-    assert!(run.status.success() && run.stderr.contains("checkpoint 1 is read"), "{run}");
+    assert_failed(&run, "does not know the first value of `sum`");
+    assert_finished(&site.run("SHOAL_RESUME=on", "late_array_of_a_spare"));
 }
 
 #[test]

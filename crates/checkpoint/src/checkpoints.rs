@@ -40,6 +40,8 @@ struct FirstValue {
     bytes: Vec<u8>,
     /// The number of the first checkpoint that has the array.
     since: Option<u64>,
+    /// The array was then restored, so the program may not have set it.
+    is_doubtful: bool,
 }
 
 /// What a rank's pass has done with windows. Each field has a bit for each window, the same on all ranks.
@@ -73,6 +75,8 @@ pub struct Checkpoints<'job> {
     /// The names that any pass has restored.
     ever_restored: BTreeSet<String>,
     seeds: Seeds,
+    /// The count of collectives when the pass began.
+    pub(crate) first_collectives: u64,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
@@ -107,6 +111,7 @@ impl<'job> Checkpoints<'job> {
             first_values: BTreeMap::new(),
             ever_restored: BTreeSet::new(),
             seeds: Seeds::default(),
+            first_collectives: 0,
             first_balance: 0,
             rack,
             lost_output: None,
@@ -153,13 +158,26 @@ impl<'job> Checkpoints<'job> {
         let (saved, first) =
             (image.and_then(|image| image.array(name)), self.first_values.get(name).map(|it| &*it.bytes));
         if saved.is_none() {
-            self.seeds.note(name, region, first);
+            if self
+                .first_values
+                .get(name)
+                .is_some_and(|it| it.is_doubtful && it.bytes != region.to_vec(0, region.len()))
+            {
+                fail!(
+                    Checkpoint,
+                    "a former spare does not know the first value of `{name}`; a new job can go on from the disk"
+                );
+            }
+            if self.comm.all_collectives_called() != self.first_collectives {
+                self.seeds.note(name, region, first);
+            }
         }
         // A spare may yet have to go back to a checkpoint that lacks the array.
         let is_new = self.ever_restored.insert(name.into());
         let found = is_new.then(|| FirstValue {
             bytes: region.to_vec(0, region.len()),
             since: saved.map(|_| self.latest.number),
+            is_doubtful: saved.is_some(),
         });
         match saved.or(first) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),

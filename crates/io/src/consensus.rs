@@ -30,7 +30,9 @@ impl<'a> Consensus<'a> {
 
     /// Gives `own` back, unless any rank has an error.
     pub fn check<T>(&self, own: Result<T>) -> Result<T> {
-        self.minima(own.as_ref().map(|_| []).map_err(Error::clone)).and(own)
+        let others = self.minima(own.as_ref().map(|_| []).map_err(Error::clone));
+        // A fault must not hide an error of this rank's disk, since a recovery excuses it.
+        own.and_then(|value| others.map(|_| value))
     }
 
     /// The least of each number over all ranks, unless any has an error. A rank that has one keeps its own.

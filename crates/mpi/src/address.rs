@@ -27,7 +27,6 @@ unsafe impl Sync for Address {}
 
 impl Address {
     pub const NULL: Self = Self(ptr::null_mut());
-    pub const IN_PLACE: Self = Self(ptr::without_provenance_mut(1));
 
     /// For handing to the program.
     pub fn of<T>(pointer: *const T) -> Self {
@@ -50,7 +49,7 @@ impl Address {
 
     #[inline]
     pub fn is_in_place(self) -> bool {
-        self == Self::IN_PLACE
+        self.0.addr() == 1
     }
 
     /// Whether it is `MPI_BUFFER_AUTOMATIC`.

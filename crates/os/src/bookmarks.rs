@@ -14,6 +14,10 @@ use crate::open_files::{OpenFile, borrow, check, list};
 /// How far beyond the end a stream is parked if only other programs can make its file grow.
 const ROOM_TO_GROW_BYTES: i64 = 1 << 30;
 
+unsafe extern "C" {
+    fn __fbufsize(stream: *mut libc::FILE) -> usize;
+}
+
 /// The place that each stream and unit had reached.
 pub struct Bookmarks(Vec<(OpenFile, i64)>);
 
@@ -39,7 +43,9 @@ impl Bookmarks {
             let Some(offset) = tell(file) else { return false };
             let may_be_output =
                 offset == file.bytes || (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
-            offset != *start && !(may_be_output && file.is_writable())
+            // SAFETY: the stream is lent. One with no buffer is C++'s, whose reads would leave no trace.
+            let is_foreign = ask_stream(file, |stream| unsafe { __fbufsize(stream) }) == Some(0);
+            !is_foreign && offset != *start && !(may_be_output && file.is_writable())
         };
         list(spared)?.into_iter().filter(has_only_read).filter_map(|file| park(file).transpose()).collect()
     }
@@ -75,8 +81,8 @@ impl Parked {
 /// `None` for a unit with direct access, which needs no place.
 fn park(file: OpenFile) -> io::Result<Option<Parked>> {
     let offset = file.bytes + if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
-    // SAFETY: the stream is lent.
     with_streams_of(file.descriptor, |stream, _| {
+        // SAFETY: the stream is lent.
         check(unsafe { libc::fseeko(stream, offset, libc::SEEK_SET) })
     })?;
     if let Some(units) = Units::find() {

@@ -70,7 +70,8 @@ impl File {
     /// Collective. What any rank has written survives a loss of power once this has succeeded.
     pub fn sync(&self) -> Result {
         let consensus = self.begin("sync");
-        consensus.check(self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh()))?;
+        let own_part = self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh());
+        consensus.check(own_part)?;
         self.check_shared_pointer(&consensus)
     }
 

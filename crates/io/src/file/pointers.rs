@@ -42,9 +42,13 @@ impl OwnPointer {
         Self { etypes, moves: 0, latest: 0, failed: BTreeMap::new() }
     }
 
-    pub fn move_to(&mut self, etypes: u64) -> Advance {
-        self.moves += 1;
+    pub fn move_to(&mut self, etypes: u64) {
         self.failed.clear();
+        self.advance_to(etypes);
+    }
+
+    pub fn advance_to(&mut self, etypes: u64) -> Advance {
+        self.moves += 1;
         Advance {
             from_etypes: std::mem::replace(&mut self.etypes, etypes),
             number: self.moves,

@@ -36,7 +36,7 @@ impl File {
                 self.check_seekable()?;
                 let State { view, pointer, .. } = &mut *lock(&self.state);
                 let mut access = Access::new(view.clone(), pointer.etypes, buffer)?;
-                access.advance = Some(pointer.move_to(pointer.etypes + etypes));
+                access.advance = Some(pointer.advance_to(pointer.etypes + etypes));
                 return Ok(access);
             }
         };

@@ -244,6 +244,9 @@ fn define(build: impl Fn(Lookup) -> Result<Option<Typemap>>, contents: Contents,
     let mut made = fitting(build(typemap)?)?;
     if contents.members().any(Typemap::has_external) {
         made = made.with_external(fitting(build(|member| Ok(typemap(member)?.external()))?)?);
+        if contents.is_record() {
+            made = made.packed_if_dense();
+        }
     }
     new.set(add(Arc::new(Definition { typemap: made, contents, predefined: None }), false)?);
     Ok(())

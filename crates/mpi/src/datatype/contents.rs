@@ -67,6 +67,18 @@ impl Contents {
         self.datatypes.iter().map(|member| &member.typemap)
     }
 
+    /// Whether it is a struct of predefined types, resized or not.
+    pub(super) fn is_record(&self) -> bool {
+        match self.combiner {
+            COMBINER_STRUCT => self.datatypes.iter().all(|member| member.predefined.is_some()),
+            COMBINER_RESIZED => self
+                .datatypes
+                .iter()
+                .all(|old| old.contents.combiner == COMBINER_STRUCT && old.contents.is_record()),
+            _ => false,
+        }
+    }
+
     fn without_large_counts(&self) -> Result<&Self> {
         if !self.large_counts.is_empty() {
             fail!(ERR_TYPE, "the datatype was made with large counts, so only the _c form can decode it");

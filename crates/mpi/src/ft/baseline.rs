@@ -14,6 +14,8 @@ use crate::{comm, io, request, rma};
 
 pub struct Baseline {
     pub requests: Vec<Request>,
+    /// Those of the last pass.
+    members: std::sync::Arc<raw::Group>,
     files: Vec<File>,
     windows: Vec<Win>,
     buffer: buffered::Attachment,
@@ -47,6 +49,7 @@ impl Baseline {
         }
         Ok(Self {
             requests: request::REQUESTS.handles_but(&[]),
+            members: comm::get(COMM_WORLD)?.group().clone(),
             files: io::FILES.handles_but(&[]),
             windows: rma::WINDOWS.handles_but(&[]),
             buffer: buffered::Attachment::now(),
@@ -55,6 +58,13 @@ impl Baseline {
             parked: Vec::new(),
             closed_units: Vec::new(),
         })
+    }
+
+    /// Frees the communicators of a pass that has met a fault. An agreement on one would wait for this rank, revoked or not.
+    pub fn leave_pass(&self) {
+        request::free_all_but(&self.requests);
+        comm::COMMS.remove_all_but(&comms_of_one());
+        comm::replace_world(None);
     }
 
     /// Undoes what any failed pass has left, and makes `world` the program's. It returns once all ranks have, so that no
@@ -71,8 +81,11 @@ impl Baseline {
             discard_own_messages();
             self.buffer.restore();
         }
-        comm::group::put_spares_in(comm::get(COMM_WORLD)?.group(), world.group())?;
-        comm::replace_world(world);
+        comm::group::put_spares_in(
+            &std::mem::replace(&mut self.members, world.group().clone()),
+            world.group(),
+        )?;
+        comm::replace_world(Some(world));
         if !is_first {
             self.write_out_and_close(spared).map_err(of_system)?;
             self.parked = self.bookmarks.park_moved(spared).map_err(of_system)?;

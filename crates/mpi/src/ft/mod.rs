@@ -28,9 +28,7 @@ pub fn comm_is_revoked(comm: Comm, flag: &Cell<c_int>) -> Result {
 
 pub fn comm_shrink(comm: Comm, survivors: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = comm::get(comm)?;
-    // As in `comm_agree`.
-    let action = if resilient::would_leave_pass(comm) { Action::Duplicate } else { Action::Shrink };
-    comm::create(parent, action, parent.child(OnceLock::new()), survivors, mode)?;
+    comm::create(parent, Action::Shrink, parent.child(OnceLock::new()), survivors, mode)?;
     unchecked::note_recovery();
     Ok(())
 }
@@ -43,18 +41,6 @@ pub fn comm_rebuild(comm: Comm, rebuilt: &Cell<Comm>, mode: impl Mode) -> Result
 }
 
 pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {
-    // A vote would wait for a rank that has left the pass. With no fault, an allreduce gives the same.
-    if resilient::would_leave_pass(comm) && comm::get_intra(comm).is_ok() {
-        return crate::coll::allreduce(
-            Address::IN_PLACE,
-            Address::of(flags.as_ptr()),
-            1,
-            INT,
-            BAND,
-            comm,
-            mode,
-        );
-    }
     let action = Action::Agree { flags: flags.get() as u32 };
     let comm = comm::get(comm)?;
     mode.perform(comm, action, Continuation::Agree(flags.as_ptr().into()))

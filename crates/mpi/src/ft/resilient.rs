@@ -100,7 +100,10 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             checkpoints.window_use.accessed_early |= rma::rollback::take_accessed_early();
             let pass = lock(&PASS).take().expect("only the loop ends a pass");
             match pass.fault {
-                Some(fault) => Err(fault.into()),
+                Some(fault) => {
+                    baseline.leave_pass();
+                    Err(fault.into())
+                }
                 None if code == SUCCESS => {
                     baseline.check_files(&checkpoints.folder_name()).map_err(for_the_loop)
                 }
@@ -131,7 +134,7 @@ pub fn check_can_leave(comm: Comm) -> Result {
 
 /// Whether a fault in a call on `comm` would take this rank out of a pass, with no word to the program.
 #[cold]
-pub fn would_leave_pass(comm: Comm) -> bool {
+fn would_leave_pass(comm: Comm) -> bool {
     is_in_pass()
         && comm::get(comm)
             .is_ok_and(|comm| comm.group().size() > 1 && Listener::of_communicator(comm).is_unasked())

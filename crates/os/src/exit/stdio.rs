@@ -130,7 +130,7 @@ pub(crate) fn with_streams_of(
     descriptor: c_int,
     mut act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
-    let start = std::time::Instant::now();
+    let (mut start, mut reached) = (std::time::Instant::now(), None);
     while start.elapsed() < crate::limits::UNIT_TIMEOUT {
         let (mut result, mut is_any_busy) = (Ok(()), false);
         // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
@@ -149,6 +149,10 @@ pub(crate) fn with_streams_of(
         }
         if !is_any_busy || result.is_err() {
             return result;
+        }
+        let offset = rustix::fs::tell(crate::open_files::borrow(descriptor)).ok();
+        if std::mem::replace(&mut reached, offset) != offset {
+            start = std::time::Instant::now();
         }
         std::thread::yield_now();
     }

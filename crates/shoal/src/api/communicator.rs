@@ -84,6 +84,11 @@ impl<'job> Communicator<'job> {
         self.raw.revoke_all_on(is_fault);
     }
 
+    /// A number that changes with each collective that this process calls among several.
+    pub fn all_collectives_called(&self) -> u64 {
+        self.job.collectives_called()
+    }
+
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
     pub fn vacancies(&self) -> usize {
         self.raw.vacancies()

@@ -120,17 +120,21 @@ impl Typemap {
 
     /// `twin` was made by the same constructor, from the members' [external](Self::external) layouts.
     pub fn with_external(self, mut twin: Self) -> Self {
-        // Its displacements are those of a record in memory. If all values halve, they may as well interleave two ranks in the file.
-        if self.is_dense() && ![1, 2].map(|ratio| ratio * twin.shape.bytes()).contains(&self.shape.bytes()) {
-            let bytes = twin.shape.bytes();
-            twin = Self {
-                shape: Shape::dense(bytes),
-                bounds: Bounds::of_dense(bytes, 1),
-                external: None,
-                ..twin
-            };
-        }
         Self { external: Some(twin.external.take().unwrap_or_else(|| Arc::new(twin))), ..self }
+    }
+
+    /// For a record of basic values. If it has no holes in memory, it gets none in external32.
+    /// But if all its values halve there, its displacements may as well interleave two ranks, and they stay.
+    pub fn packed_if_dense(self) -> Self {
+        let (bytes, external) = (self.external().shape.bytes(), self.external().clone());
+        if !self.is_dense() || [bytes, 2 * bytes].contains(&self.shape.bytes()) {
+            return self;
+        }
+        self.with_external(Self {
+            shape: Shape::dense(bytes),
+            bounds: Bounds::of_dense(bytes, 1),
+            ..external
+        })
     }
 
     /// MPI-1's `MPI_UB` if `upper`, or else `MPI_LB`: no data, but it fixes that bound of a struct.
