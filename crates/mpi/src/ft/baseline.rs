@@ -81,10 +81,8 @@ impl Baseline {
             discard_own_messages();
             self.buffer.restore();
         }
-        comm::group::put_spares_in(
-            &std::mem::replace(&mut self.members, world.group().clone()),
-            world.group(),
-        )?;
+        comm::group::put_spares_in(&self.members, world.group())?;
+        self.members = world.group().clone();
         comm::replace_world(Some(world));
         if !is_first {
             self.write_out_and_close(spared).map_err(of_system)?;
