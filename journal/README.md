@@ -152,6 +152,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
+- [`MPI_Alltoallv` matched `MPI_Alltoallw`](bugs/alltoallv_matches_alltoallw.md)
 - [Another thread's call turned off the check for a freed copy](bugs/another-threads-call-turns-off-the-copy-check.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
@@ -166,11 +167,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
 - [A buffer that was passed by `%VAL` or `%REF` crashed](bugs/buffer-passed-by-val-crashes.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
+- [Ranks on crowded cores took a healthy link for broken](bugs/busy-ranks-take-a-fast-link-for-broken.md)
 - [A blocking call in the destructor of a thread's key panicked](bugs/call-in-a-keys-destructor.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A cancelled `MPI_Isendrecv` was delivered](bugs/cancelled-isendrecv.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
+- [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
@@ -184,8 +187,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
 - [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
 - [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
+- [`MPI_Compare_and_swap` refused an integer of a selected kind](bugs/compare_and_swap_refuses_an_f90_integer.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
+- [Crashes used up a node's staging memory](bugs/crashes_use_up_a_nodes_staging_memory.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
@@ -219,6 +224,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A forked child's exit gave its parent wrong sums](bugs/exit-of-a-forked-child.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [Asking `suspend-timeouts` for more time ended the job](bugs/extending-a-suspension-ended-the-job.md)
 - [Records that the last release had written in external32 read as rubbish](bugs/external32-old-records.md)
 - [external32 padded records as this machine does](bugs/external32-padding.md)
 - [external32 dropped a stride that was given in bytes](bugs/external32-stride.md)
@@ -231,6 +237,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A harmless fault hid a rank's failure](bugs/fault-excused-a-failure.md)
 - [A hybrid model learnt only at its first fault that it could not recover](bugs/fault-in-an-openmp-region.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
+- [With 48 files, a job never got back to speed after an outage](bugs/few-files-stall-a-job-after-an-outage.md)
 - [Only rank 0's `file_perm` counted](bugs/file-perm-of-other-ranks.md)
 - [The hint `filename` was not the given name](bugs/filename-hint.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
@@ -240,6 +247,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A signal handler that finalized hung the job](bugs/finalize-in-a-signal-handler.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
+- [On libfabric, MPI_Finalize hung on a paused rank](bugs/finalize-waits-for-paused-peer-on-libfabric.md)
 - [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
@@ -253,6 +261,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
 - [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
 - [A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data](bugs/fortran-unlinked-library.md)
+- [Four known issues in which two promises collide](bugs/four-that-collide.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
 - [Freeing a communicator beside a blocked receive gave the wrong source](bugs/free-beside-a-blocked-call.md)
 - [Freeing a shared window waited for nobody](bugs/free-of-a-shared-window.md)
@@ -267,6 +276,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
+- [A signal that the program handled killed all idle spares](bugs/handled-signal-killed-idle-spares.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [With `-I` by hand, widened reals in a derived type were summed wrongly](bugs/handwritten-flags-sum-wide-reals-wrongly.md)
@@ -279,6 +289,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
+- [An install killed a job that waited at its rendezvous](bugs/install-killed-a-job-at-its-rendezvous.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
 - [A loop of MPI_Iprobe never heard that its fifth source was lost](bugs/iprobe-of-a-fifth-source-never-fails.md)
@@ -296,7 +307,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
 - [A rank that woke just after its node was taken for paused](bugs/late-riser.md)
+- [`shoal run` killed a stopped rank during a suspension](bugs/launcher-killed-a-rank-during-a-suspension.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
+- [Under a launcher of another build, a job could not outlive the crash of a node](bugs/launcher-of-another-build-lost-survivors.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
 - [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](bugs/lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
@@ -308,13 +321,17 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
 - [On a mount with local locks, two machines overwrote each other's synced records](bugs/local-locks.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
+- [`MPI_Win_lock_all` deadlocked with locks taken in rank order](bugs/lock_all_deadlocks_with_ordered_locks.md)
+- [A wait for a lock that had timed out kept others from it](bugs/lock_that_timed_out_keeps_others_out.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
+- [A long line got line breaks](bugs/long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
 - [A long write of a healthy job failed another job's open](bugs/long-write-bars-another-job.md)
 - [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
 - [The loop hung on a rank in the program's own agreement](bugs/loop-hangs-on-an-agree.md)
 - [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
+- [A machine that was not upgraded was called absent](bugs/machine-of-another-build-was-called-absent.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
 - [Two living ranks could not exchange messages after a collective had failed for a pause](bugs/messages-after-a-pause.md)
@@ -348,6 +365,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
 - [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
 - [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
+- [A rank that polled a window never heard of a silent member](bugs/polling_a_window_never_hears_of_a_silent_rank.md)
+- [`--map-by ppr:N:node --bind-to core` bound nothing](bugs/ppr-node-left-ranks-unbound.md)
 - [A fault inside a `print` hung the loop](bugs/print-of-a-global-sum-hangs-the-loop.md)
 - [Printing a write's error let lost output end in status 0](bugs/printed-file-error.md)
 - [Private memory passed its budget](bugs/private-memory.md)
@@ -358,6 +377,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A Python model that used `COMM_SELF` could not recover](bugs/python-loop-fails-after-using-comm-self.md)
 - [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
 - [mpi4py's `sendrecv` crashed a survivor](bugs/python-sendrecv.md)
+- [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
 - [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
@@ -381,6 +401,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
 - [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
 - [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
+- [With as many ports as the manual asked for, no process could be respawned](bugs/respawn-found-no-port.md)
+- [`--respawn` ignored a Fortran runtime error](bugs/respawn-ignored-an-exit.md)
+- [A process that was respawned after an upgrade ran another model](bugs/respawn-mixed-two-libraries.md)
+- [No process could be respawned once the job's folder was renamed](bugs/respawn-refused-in-a-renamed-folder.md)
+- [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
 - [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
 - [A restore overwrote quicker ranks' accumulates](bugs/restore-overwrites-one-sided-update.md)
@@ -390,6 +415,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
+- [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
 - [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
@@ -414,6 +440,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After a short outage, a node that came back late was left out](bugs/short-outage-evicts-a-late-node.md)
 - [A partition that was never sent had arrived](bugs/short-partitioned-message.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
+- [A signal cut off a filter, and the status was 0](bugs/signal-cut-off-a-filter.md)
+- [A signal to a batch job killed its watchers](bugs/signal-killed-the-watchers.md)
 - [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [`MPI_Sizeof` gave a piece of the data as the size](bugs/sizeof-without-interface-gives-garbage.md)
@@ -422,7 +450,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A stalled checkpoint disk hid a crash](bugs/slow-checkpoint-disk-hides-a-crash.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
+- [A signal was lost while Slurm's controller was away](bugs/slurm-controller-lost-a-signal.md)
 - [Slurm cut a task's record in two](bugs/slurm-cut-a-record.md)
+- [Under Slurm, a slow reader lost output](bugs/slurm-slow-reader-lost-output.md)
+- [Under Slurm, mpiexec started too few ranks, or too many on a node](bugs/slurm-step-had-the-wrong-shape.md)
+- [Under Slurm, a job that was over waited for a stopped rank](bugs/slurm-step-waited-for-a-stopped-rank.md)
+- [After Slurm had suspended a job, mpiexec stopped itself for good](bugs/slurm-suspension-stopped-mpiexec.md)
+- [Under Slurm, a job that reached its timeout had status 0](bugs/slurm-timeout-had-status-0.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
@@ -439,17 +473,25 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A profiler in a static library did not see Fortran's calls](bugs/static-profiler-misses-fortran-calls.md)
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
+- [`shoal status` called a working node "stopped, dead or cut off"](bugs/status-called-a-node-behind-a-detour-silent.md)
+- [After an upgrade, `shoal status` denied that a running job existed](bugs/status-denied-a-job-of-another-build.md)
+- [`shoal status` misjudged a deadlock of wildcard receives](bugs/status-misjudged-a-wildcard-deadlock.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
+- [`shoal status` reported a deadlock in a healthy job](bugs/status-showed-a-deadlock-that-was-none.md)
 - [`shoal status` was slow on a crowded machine, and left out a stopped rank](bugs/status-slow-or-incomplete.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [A store beside a long put failed the window](bugs/store_beside_a_long_put_fails_the_window.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
 - [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
+- [A strided get over two attachments swelled its target](bugs/strided_get_over_two_attachments_swells_the_target.md)
 - [A stripped library's array ended the job when it started with 1.0](bugs/stripped-librarys-zeroes-end-the-job.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
 - [A large job that was suspended for a few seconds blamed the nodes that resumed last](bugs/suspended-job-resumed-unevenly.md)
+- [`shoal suspend-timeouts` suspended no deadline](bugs/suspension-left-deadlines-in-force.md)
+- [`shoal suspend-timeouts` did not reach nodes that had joined](bugs/suspension-missed-nodes-that-joined.md)
 - [Suspicions about agreements](bugs/suspicions-eviction.md)
 - [Suspicions about `Region`, Fortran's callbacks and other wrong answers](bugs/suspicions-exits.md)
 - [Suspicions about files and Fortran](bugs/suspicions-files.md)
@@ -493,8 +535,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
+- [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
+- [A rank that was left out got stale data from `MPI_Rget`](bugs/woken_rank_rgets_stale_data.md)
 - [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)
