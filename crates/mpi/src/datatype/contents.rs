@@ -13,7 +13,7 @@ use crate::error::{Result, fail};
 /// A constructor's arguments, in order, sorted by their C types.
 #[derive(Default)]
 pub struct Contents {
-    combiner: c_int,
+    pub combiner: c_int,
     integers: Vec<c_int>,
     addresses: Vec<Aint>,
     large_counts: Vec<Count>,
@@ -65,6 +65,18 @@ impl Contents {
 
     pub(super) fn members(&self) -> impl Iterator<Item = &Typemap> {
         self.datatypes.iter().map(|member| &member.typemap)
+    }
+
+    /// Whether it is a struct of predefined types, resized or not.
+    pub(super) fn is_record(&self) -> bool {
+        match self.combiner {
+            COMBINER_STRUCT => self.datatypes.iter().all(|member| member.predefined.is_some()),
+            COMBINER_RESIZED => self
+                .datatypes
+                .iter()
+                .all(|old| old.contents.combiner == COMBINER_STRUCT && old.contents.is_record()),
+            _ => false,
+        }
     }
 
     fn without_large_counts(&self) -> Result<&Self> {
