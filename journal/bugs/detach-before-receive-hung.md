@@ -7,6 +7,7 @@
 **Cause.** That fix kept a buffered message in its buffer until it had left, and beyond the credit that needs a receive.
 
 **Fix.** A flush, a detach or a full buffer moves short messages into the 4 MiB of standard sends.
+The first copy is withdrawn from single copy before it is freed. A first try did that afterwards, and the test got wrong bytes.
 
 **Test.** `a_detach_does_not_wait_for_the_receives_of_short_messages` in tests/suite/finalizing.rs.
 

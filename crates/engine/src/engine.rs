@@ -73,6 +73,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) excluded: Option<Cause>,
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
+    pub(crate) finalizing_since: Duration,
     /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     pub(crate) is_draining: bool,
     /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
@@ -129,6 +130,7 @@ impl<F: Fabric> Engine<F> {
             overflow: Overflow::default(),
             excluded: None,
             finalizing: None,
+            finalizing_since: Duration::ZERO,
             is_draining: false,
             unreceived: None,
             views: 0,

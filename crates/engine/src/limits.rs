@@ -213,6 +213,8 @@ pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
 /// How many queued agrees may be decided with the first. A packet carries their flags twice, in up to 10 bytes each.
 pub(crate) const FOLLOWERS: usize = 31;
+/// Finalizing lasts this long before it fails for a silence. After an outage, data may pass before any heartbeat has.
+pub(crate) const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
 /// How long a rank that has missed an agreement's result waits to hear that all have, before it leaves the job.
 pub(crate) const WITNESS_WAIT: Duration = Duration::from_secs(8);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.

@@ -17,8 +17,9 @@ pub(crate) enum Unattended {
 pub(crate) struct Losses {
     /// The errors from which the program has not recovered, oldest first. Finalizing returns them.
     standing: Vec<Loss>,
-    /// The peers with which traffic has been cut off since the last recovery.
-    given_up: BTreeMap<Process, Failure>,
+    /// The peers with which traffic has been cut off since the last recovery. Each comes with the communicator, if any,
+    /// that the program may revoke instead.
+    given_up: BTreeMap<(Option<CommId>, Process), Failure>,
     /// The first error of each send buffer since its last flush.
     unflushed: Vec<(u32, Error)>,
     /// Communicators that were freed with requests left in them after an error, each with the process that it blamed.
@@ -49,13 +50,18 @@ impl Losses {
     }
 
     /// Messages to or from `peer` may have been lost. `failure` is in the ranks of the whole job.
-    pub fn give_up(&mut self, peer: Process, failure: Failure) {
-        self.given_up.entry(peer).or_insert(failure);
+    pub fn give_up(&mut self, peer: Process, failure: Failure, revocable: Option<CommId>) {
+        self.given_up.entry((revocable, peer)).or_insert(failure);
+    }
+
+    /// This rank's own program has revoked `comm`, and so no longer wants what it failed to receive there.
+    pub fn renounce_receives(&mut self, comm: CommId) {
+        self.given_up.retain(|&(revocable, _), _| revocable != Some(comm));
     }
 
     /// Why the first peer was given up, of those that the program has not done without.
     pub fn first_given_up(&self, has_done_without: impl Fn(Process) -> bool) -> Option<Failure> {
-        self.given_up.iter().find(|&(&peer, _)| !has_done_without(peer)).map(|(_, &failure)| failure)
+        self.given_up.iter().find(|&(&(_, peer), _)| !has_done_without(peer)).map(|(_, &failure)| failure)
     }
 
     pub fn keep_for_flush(&mut self, buffer: u32, error: &Error) {

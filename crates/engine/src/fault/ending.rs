@@ -8,6 +8,7 @@ use crate::agent::control::{Abort, Phase};
 use crate::comm::CommState;
 use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
+use crate::limits::HEARTBEAT_WAIT;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
@@ -25,6 +26,8 @@ impl<F: Fabric> Engine<F> {
         }
         self.abandon_all_agreements();
         self.worker.is_finalizing = true;
+        self.worker.read_clock();
+        self.finalizing_since = self.worker.clock;
         let request = self.worker.requests.open(CommId::JOB, false);
         (self.finalizing, self.is_draining) = (Some(request), true);
         self.enter_barrier_if_drained();
@@ -153,7 +156,18 @@ impl<F: Fabric> Engine<F> {
         if self.world.is_none() && (view.may_dismiss_spares || is_out) {
             self.worker.async_events.push_back(AsyncEvent::Dismissed);
         }
-        if let Some(request) = self.finalizing.take_if(|_| view.may_finalize || is_out) {
+        self.end_finalizing_if_due();
+    }
+
+    pub(super) fn end_finalizing_if_due(&mut self) {
+        let Worker { view, clock, .. } = &self.worker;
+        let may_be_stale = || {
+            *clock < self.finalizing_since + HEARTBEAT_WAIT
+                && !view.lost.is_empty()
+                && view.silent.covers(&view.lost)
+        };
+        let is_over = || view.may_finalize && view.failure_log.abort.is_none() && !may_be_stale();
+        if let Some(request) = self.finalizing.take_if(|_| self.excluded.is_some() || is_over()) {
             self.with_comm(CommId::JOB, |comm, worker| comm.abandon_calls(worker));
             self.run_tasks();
             self.end_finalizing(request);

@@ -71,33 +71,42 @@ impl<F: Fabric> Comm<F> {
 
     /// The channel to `peer` is about to be broken.
     pub(super) fn note_break(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
-        let is_awaited = || self.has_receive_from(worker, Some(peer));
-        let counts = match failure.cause {
-            Cause::Dead | Cause::LeftOut => is_awaited(),
+        let may_lose_sends = match failure.cause {
+            Cause::Dead | Cause::LeftOut => false,
             // An outage also breaks channels that lack only an acknowledgement. No call fails, so no program would recover.
-            Cause::Silent { .. } => is_awaited() || self.outgoing.has_any_for(peer),
+            Cause::Silent { .. } => self.outgoing.has_any_for(peer),
             _ => {
-                is_awaited()
-                    || self.outgoing.has_any_for(peer)
+                self.outgoing.has_any_for(peer)
                     || self.peer_table.channel(peer).is_some_and(|it| it.has_had_messages)
             }
         };
-        if counts && !self.is_left_behind() {
-            self.note_given_up(worker, Some(peer), failure);
+        if (may_lose_sends || self.has_receive_from(worker, Some(peer))) && !self.is_left_behind() {
+            let is_unseen =
+                may_lose_sends && (failure.cause.breaks_link() || self.outgoing.has_copies_for(peer));
+            self.keep_loss(worker, peer, failure, is_unseen);
         }
     }
 
-    /// `failure` has cut off the messages of `peer`, or those of any rank.
+    /// `failure` keeps a receive or a probe from the messages of `peer`, or from those of any rank.
     #[cold]
     pub(crate) fn note_given_up(&self, worker: &mut Worker<F>, peer: Option<Rank>, failure: Failure) {
+        self.keep_loss(worker, peer.unwrap_or(failure.culprit), failure, false);
+    }
+
+    /// A loss `is_unseen` if it may be of a completed send, for which no call here fails. No revocation makes up for that.
+    fn keep_loss(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure, is_unseen: bool) {
         let (table, cause) = (&self.peer_table, failure.cause);
         // To revoke is to give all messages up on purpose, and the job's communicator has none of the program's.
         if table.is_revoked || table.id == CommId::JOB || !(cause.loses_messages() || cause == Cause::Overdue)
         {
             return;
         }
-        let (me, peer) = (worker.config.me, table.group.process(peer.unwrap_or(failure.culprit)));
+        let (me, peer) = (worker.config.me, table.group.process(peer));
         let (culprit, witness) = if failure.culprit == table.rank { (me, peer) } else { (peer, me) };
-        worker.requests.losses.give_up(peer, Failure { cause, culprit, witness });
+        worker.requests.losses.give_up(
+            peer,
+            Failure { cause, culprit, witness },
+            (!is_unseen).then_some(table.id),
+        );
     }
 }

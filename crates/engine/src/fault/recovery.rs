@@ -139,6 +139,7 @@ impl<F: Fabric> Engine<F> {
             let failure = comm.peer_table.blame(comm.peer_table.rank, Cause::Revoked);
             comm.raise(worker, CommError { failure, revoked: true });
             comm.peer_table.is_forewarned.set(true);
+            worker.requests.losses.renounce_receives(comm.peer_table.id);
         });
     }
 

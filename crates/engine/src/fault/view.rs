@@ -355,6 +355,7 @@ impl<F: Fabric> Engine<F> {
         self.end_calls_without_quorum();
         self.judge_abandoned_agreements();
         self.report_if_done();
+        self.end_finalizing_if_due();
         let is_needed = waits != Waits::default() || self.is_asked();
         // Once the job has finished, other nodes exit and refuse connections.
         if is_needed && self.worker.config.timeouts && !self.worker.view.failure_log.is_finished {

@@ -173,6 +173,14 @@ fn pause(simulation: &mut Simulation, process: Process, seconds: std::ops::Range
     }
 }
 
+/// Node 0 is cut off from 3 s to 15 s.
+fn outage(simulation: &mut Simulation) {
+    for (at, is_cut) in [(3, true), (15, false)] {
+        while simulation.step(at * SECOND) {}
+        (1..3).for_each(|node| simulation.set_cut(0, node, is_cut));
+    }
+}
+
 async fn send(caller: &Caller, comm: CommId, to: Process, bytes: usize) {
     caller.finish(caller.send(comm, to, 0, vec![0; bytes], SendMode::Standard)).await.unwrap();
 }
@@ -317,12 +325,6 @@ fn such_a_message_does_not_fail_it_if_it_arrives_after_an_outage() {
         caller.compute(20 * SECOND).await;
         assert!(caller.me() != 1 || receives(caller, comm, 0, 8).await);
     };
-    let outage = |it: &mut Simulation| {
-        for (at, is_cut) in [(3, true), (15, false)] {
-            while it.step(at * SECOND) {}
-            (1..3).for_each(|node| it.set_cut(0, node, is_cut));
-        }
-    };
     assert_eq!(finalize_after(0, outage, work), [0, 1, 2].map(|process| (process, true)));
 }
 
@@ -368,4 +370,34 @@ fn a_freed_wildcard_receive_is_seen_through_after_an_acknowledged_death() {
         simulation.close_black_hole(1, 0);
     };
     assert_eq!(finalize_after(0, faults, work), [(0, false), (1, true)]);
+}
+
+#[test]
+fn revoking_makes_up_for_a_failed_receive_but_not_for_completed_sends() {
+    for sends in [0, 40] {
+        let work = async |caller: &Caller| {
+            let world = caller.world().await;
+            if caller.me() == 0 {
+                for _ in 0..sends {
+                    send(caller, world, 1, 64 << 10).await;
+                }
+                assert!(!receives(caller, world, 1, 8).await);
+                caller.with(|engine| engine.revoke(world));
+            }
+            caller.compute(15 * SECOND - caller.now()).await;
+        };
+        assert_eq!(
+            finalize_after(0, |it| pause(it, 1, 1..12), work),
+            [(0, sends == 0), (1, true), (2, true)]
+        );
+    }
+}
+
+#[test]
+fn an_outage_that_has_only_just_ended_does_not_fail_it() {
+    let work = async |caller: &Caller| {
+        caller.world().await;
+        caller.compute(15 * SECOND - caller.now()).await;
+    };
+    assert_eq!(finalize_after(0, outage, work), [0, 1, 2].map(|process| (process, true)));
 }
