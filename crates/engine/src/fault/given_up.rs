@@ -73,6 +73,7 @@ impl<F: Fabric> Comm<F> {
     pub(super) fn note_break(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         let may_lose_sends = match failure.cause {
             Cause::Dead | Cause::LeftOut => false,
+            Cause::Overdue => self.outgoing.has_copies_for(peer),
             // An outage also breaks channels that lack only an acknowledgement. No call fails, so no program would recover.
             Cause::Silent { .. } => self.outgoing.has_any_for(peer),
             _ => {

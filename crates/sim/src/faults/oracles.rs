@@ -197,7 +197,7 @@ impl<'a> Judge<'a> {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
             Activity::Vote if error.kind == ErrorKind::BrokenLink => self.is_futile(id.generation, at),
             Activity::Vote => troubles.may_stop(wait.process, at),
-            Activity::Finalize => self.may_fail_to_finalize(wait, at),
+            Activity::Finalize => self.may_fail_to_finalize(wait, at, error),
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
             _ if says_out(error) => self.troubles[&TeamId::whole(id.generation)].may_stop(wait.process, at),
             Activity::Collective
@@ -246,7 +246,7 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether anything has struck this process or the latest generation that the making of that did not leave behind.
-    fn may_fail_to_finalize(&self, wait: &Wait, at: Duration) -> bool {
+    fn may_fail_to_finalize(&self, wait: &Wait, at: Duration, error: &Error) -> bool {
         let history = self.history;
         // One that finalizes early sees generations come that it has no part in.
         let latest = self
@@ -261,7 +261,7 @@ impl<'a> Judge<'a> {
                 Fault::Misdeed(_, Misdeed::Finalize | Misdeed::Mismatch | Misdeed::InvalidArgument)
             );
             // Such a process lives on outside the generations, and then exits without finalizing.
-            if matches!(incident.fault, Fault::Misdeed(_, Misdeed::Free)) {
+            if matches!(incident.fault, Fault::Misdeed(process, Misdeed::Free) if blames(error, process)) {
                 return incident.span.start <= at;
             }
             !(loses_nobody || incident.is_harmless())

@@ -95,7 +95,8 @@ fn a_receiver_that_comes_after_a_sends_deadline_gets_an_error() {
             caller.finish(caller.receive(world, Some(0), None, 1 << 20)).await
         };
         assert_eq!(error.unwrap_err().kind, ErrorKind::Late);
-        assert_eq!(caller.run(Engine::finalize).await.unwrap_err().kind, ErrorKind::Late);
+        let failure = caller.run(Engine::finalize).await.err().map(|error| error.kind);
+        assert_eq!(failure, (caller.me() != 0).then_some(ErrorKind::Late));
     };
     Simulation::new(&setup(Some(LIMIT)), program).run(2 * LIMIT + 5 * SECOND);
 }

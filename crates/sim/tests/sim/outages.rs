@@ -98,6 +98,53 @@ fn a_rank_that_gives_up_a_shrink_is_in_no_new_group_and_stays_in_the_job() {
     }
 }
 
+/// The cut comes in each millisecond of a shrink, so that in some runs only one rank has the new group.
+#[test]
+fn a_rank_that_misses_a_decided_shrink_gets_it_by_the_same_call_or_leaves_the_job() {
+    for repeats in [false, true] {
+        let misses = Cell::new(0);
+        for lead_ms in 0..40 {
+            let taken = Cell::new(None);
+            let program = async |caller: Caller| {
+                let world = caller.world().await;
+                caller.compute(SECOND - Duration::from_millis(lead_ms) - caller.now()).await;
+                let shrunk = caller.run(|engine| engine.shrink(world)).await;
+                if let Ok(Outcome::Created(comm)) = shrunk {
+                    taken.set(Some(comm));
+                }
+                caller.compute(30 * SECOND - caller.now()).await;
+                if let Some(comm) = taken.get().filter(|_| has_no_quorum(&shrunk)) {
+                    misses.set(misses.get() + 1);
+                    let rebuilt = caller.run(|engine| engine.rebuild(world)).await;
+                    assert_eq!(rebuilt.unwrap_err().kind, ErrorKind::Mismatch);
+                    if repeats {
+                        assert_eq!(
+                            caller.run(|engine| engine.shrink(world)).await,
+                            Ok(Outcome::Created(comm))
+                        );
+                    }
+                    caller.with(|engine| engine.free(world));
+                    assert_eq!(caller.with(|engine| engine.is_excluded()), !repeats);
+                    taken.set(None);
+                } else if shrunk.is_ok() {
+                    caller.compute(10 * SECOND).await;
+                    let has_other_left = taken.get().is_none() && !repeats;
+                    assert_eq!(caller.with(|engine| engine.failures()), usize::from(has_other_left));
+                }
+                _ = caller.run(Engine::finalize).await;
+            };
+            let mut setup = Setup::new(&Layout::block(&[1, 1]), 0);
+            setup.hardware.latency = Duration::from_millis(4);
+            let mut simulation = Simulation::new(&setup, program);
+            for (at, is_cut) in [(1, true), (16, false), (90, false)] {
+                while simulation.step(at * SECOND) {}
+                simulation.set_cut(0, 1, is_cut);
+            }
+        }
+        assert!(misses.get() > 0, "no cut came between the ranks' results");
+    }
+}
+
 fn has_no_quorum(result: &Result<Outcome, Error>) -> bool {
     result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoQuorum)
 }
