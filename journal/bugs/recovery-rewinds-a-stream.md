@@ -12,3 +12,5 @@ A model that meets the end and then rewinds or closes the stream is not found ou
 **Test.** `a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record` in [rollback.rs](../../tests/suite/rollback.rs). The test of rewinding in mishaps.rs now demands the exact output if the model rewinds, and the error otherwise.
 
 **Cost.** The model that keeps its records was right in the last release, and now ends with an error at its first fault. It cannot be told from the one that skips, which was wrong.
+
+**Tried again.** An independent trial showed that parking also moved C++'s `ifstream`, whose reads leave no trace. Such a stream is now left alone. No standing test has that.

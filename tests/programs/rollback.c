@@ -341,6 +341,17 @@ static void own_agreement(void) {
     CHECK(flags == 16, "the flags are %d", flags);
 }
 
+/* The failed pass leaves the victim's first value on all ranks. */
+static void value_of_the_victim(void) {
+    static int value = -1;
+    if (value < 0)
+        value = rank;
+    MPIX_Checkpoint_protect("value", &value, 1, MPI_INT);
+    MPI_Bcast(&value, 1, MPI_INT, 1, WORLD);
+    lose_victims();
+    plain();
+}
+
 static void probed_note(void) {
     MPI_Send(&one, 1, MPI_LONG, rank, 0, WORLD);
     MPI_Mprobe(rank, 0, WORLD, &(MPI_Message){0}, MPI_STATUS_IGNORE);
@@ -395,6 +406,7 @@ int main(int argc, char **argv) {
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
+        CASE(value_of_the_victim),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

@@ -69,6 +69,7 @@ fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
 #[test]
 fn ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two() {
     assert_failed(&Site::new().run("VICTIMS=2", "seed_of_each_pass"), "the first value of `seed` differs");
+    outlives_a_crash("value_of_the_victim");
 }
 
 #[test]

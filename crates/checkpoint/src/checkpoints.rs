@@ -76,7 +76,7 @@ pub struct Checkpoints<'job> {
     ever_restored: BTreeSet<String>,
     seeds: Seeds,
     /// The count of collectives when the pass began.
-    pub(crate) first_collectives: u64,
+    first_collectives: u64,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
@@ -194,6 +194,11 @@ impl<'job> Checkpoints<'job> {
         self.first_values.extend(found.map(|first| (name.into(), first)));
         self.restored.insert(name.into());
         Ok(())
+    }
+
+    /// The collectives from now on are the program's. A binding that makes its own in a pass calls it after those.
+    pub fn enter_program(&mut self) {
+        self.first_collectives = self.comm.all_collectives_called();
     }
 
     /// Restores the arrays that the checkpoint has with no bytes, and returns their names.

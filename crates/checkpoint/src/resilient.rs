@@ -47,7 +47,7 @@ pub fn run_resilient<'job, T>(
         let confirmed = checkpoints.confirmed;
         let mut result = begin(&mut checkpoints, last_fault.as_ref())
             .and_then(|world| {
-                checkpoints.first_collectives = checkpoints.comm.all_collectives_called();
+                checkpoints.enter_program();
                 checkpoints.comm.revoke_all_on(crate::is_fault);
                 let result = pass(world, &mut checkpoints);
                 checkpoints.comm.revoke_all_on(|_| false);

@@ -90,6 +90,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 .map(|name| (name, Region::default()))
                 .collect();
             *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone() });
+            checkpoints.enter_program();
             let mut code = SUCCESS;
             with_landing(&mut |landing| {
                 OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
