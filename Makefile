@@ -73,7 +73,7 @@ ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_ext.mod
 PICKED_MODULES := $(foreach name,$(MODULE_FORMS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
-FORTRAN_FLAGS := -fplugin=$${prefix}/lib/shoal/shoal_gfortran.so
+FORTRAN_FLAGS := -fplugin=$${prefix}/lib/shoal/shoal_gfortran_pc.so
 endif
 
 define install_tree
@@ -88,6 +88,7 @@ define install_tree
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(MODULE_FORMS))
 	@$(call put,$(RELEASE)/libshoal_gfortran.so,"$(1)/lib/shoal/shoal_gfortran.so")
+	@ln -sf shoal_gfortran.so "$(1)/lib/shoal/shoal_gfortran_pc.so"
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
 	@for name in $(PICKED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `real_secti
 
 **Fix.** The type of each reference is followed by [the plug-in](../fortran-buffers.md#the-plug-in).
 
-**Test.** The cell `owned_row/mpi_f08/send` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`.
+**Test.** `valid_calls_that_look_like_refused_ones_work` in [fortran.rs](../../tests/suite/fortran.rs).

@@ -141,8 +141,9 @@ fn so_are_the_cells_that_each_check_was_made_for() {
         "(component|borrowed_parts|pointer_parts|computed_vector)/only/irecv/none/mpifort",
         "(wrong_)?after_a_labelled_end_if/mpi/send/none/mpifort",
         "(by_value|by_reference|dummy_untyped|object)/(mpi|mpif.h)/recv/none/mpifort",
-        "(inherited|in_a_named_block)/mpi/recv/none/mpifort",
+        "(inherited|in_a_named_block|associated_pointer_inherited)/mpi/recv/none/mpifort",
         "addressed_extended/mpi/recv/none/mpifort",
+        "(transposed_parts|assumed_rank_parts)/mpi/(send|irecv)/none/mpifort",
         "row/only/persistent/none/lgfortran",
         "reversed/only/address/lto/mpifort",
         "(associated_(class|deferred)_section|unlimited_words|vector)/mpi_f08/replace/none/mpifort",
@@ -256,14 +257,17 @@ const MPIFORT: &str = r#""$PREFIX/bin/mpifort" "$@""#;
 fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
     for (_, binding) in BINDINGS {
         let run = kinds(compile, &format!("{binding} {flags}"));
-        for case in ["default", "sized", "counted", "derived", "points", "size", "put"] {
+        for case in ["default", "sized", "counted", "derived", "size", "put"] {
             run(case).assert_passed();
         }
+        assert_refused(&run("points"), UNKNOWN_SIZE);
         if flags == "-fdefault-real-8" {
-            for case in ["narrow", "narrow_pair", "narrow_points"] {
+            for case in ["narrow", "narrow_pair", "narrow_points", "half_the_points"] {
                 assert_refused(&run(case), UNKNOWN_SIZE);
             }
+            run("narrow_named").assert_passed();
             assert_refused(&run("double"), OTHER_SIZE);
+            assert_refused(&run("c_double"), OTHER_SIZE);
             assert_refused(&run("integer"), OTHER_SIZE);
         }
     }
@@ -312,7 +316,9 @@ fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
         for case in ["default", "derived"] {
             assert_refused(&run(case), OTHER_SIZE);
         }
-        assert_refused(&run("padded"), UNKNOWN_SIZE);
+        for case in ["points", "padded"] {
+            assert_refused(&run(case), UNKNOWN_SIZE);
+        }
         kinds(compile, binding)("padded").assert_passed();
     }
 }
@@ -372,6 +378,11 @@ fn so_does_one_in_a_static_library() {
         run.assert_passed();
         assert!(run.stderr.contains("seen"), "{run}");
     }
+}
+
+#[test]
+fn valid_calls_that_look_like_refused_ones_work() {
+    passes("lookalikes", "-fcray-pointer", "lookalikes.f90");
 }
 
 #[test]

@@ -100,11 +100,12 @@ fn cmake_finds_it_for_c_and_fortran() {
 }
 
 #[test]
-fn cmake_learns_from_mpifort_what_cxx_must_link_for_fortran() {
-    let found = Moved::to("moved").shell(
-        "CXX=mpicxx FC=mpifort cmake \"$PROJECT\" >&2; grep IMPLICIT_LINK_LIBRARIES CMakeFiles/*/CMakeFortranCompiler.cmake",
-    );
-    assert!(found.contains("mpi_fortran;") && found.contains("gfortran;"), "{found}");
+fn cmake_builds_a_widened_model_that_cxx_links_with_plain_compilers_or_the_wrappers() {
+    for compilers in ["CXX=c++ FC=gfortran", "CXX=mpicxx FC=mpifort"] {
+        let tree = Moved::to("moved");
+        tree.shell(&format!("{compilers} cmake \"$PROJECT/mixed\"; cmake --build ."));
+        assert_eq!(tree.shell("mpiexec -n 2 ./mixed"), " 2.2 2.2 2.2 2.2\n".repeat(2), "{compilers}");
+    }
 }
 
 #[test]
@@ -123,8 +124,10 @@ fn the_plug_in_leaves_the_names_of_gfortrans_other_outputs_alone() {
 }
 
 #[test]
-fn cmake_is_given_one_option_for_fortran() {
-    assert_eq!(Moved::to("moved").shell("mpifort -show").matches(" -f").count(), 1);
+fn the_fortran_flags_of_cmake_and_of_pkg_config_go_together() {
+    let both = "eval \"$(mpifort -show -c)\" $(pkg-config --cflags moved/lib/pkgconfig/mpi-fort.pc) \
+        \"$PROJECT/count.f90\" 2>&1";
+    assert_eq!(Moved::to("moved").shell(both), "");
 }
 
 #[test]

@@ -44,8 +44,7 @@ CALLS = {
     ),
     "address": (
         "kept",
-        "call MPI_Get_address(BUFFER, place, e)\nFILL\n"
-        "call c_f_pointer(transfer(place, c_null_ptr), there)\ngot(1) = there",
+        "call MPI_Get_address(BUFFER, place, e)\nFILL\ncall c_f_pointer(transfer(place, c_null_ptr), there)\ngot(1) = there",
     ),
 }
 
@@ -96,16 +95,26 @@ class Cell:
             limits.append("wide")
         return any(set(limit.split("+")) <= self.traits() for limit in limits)
 
+    def crashes_gfortran(self) -> bool:
+        """Whether gfortran 12 may die of an internal error."""
+        return self.form.endswith("imaginary") or self.form.startswith(
+            ("associated_substrings", "associated_dummy_class", "associated_unlimited")
+        )
+
     def is_unseen(self) -> bool:
         """Whether the library gets just what a right program would pass it. journal/fortran-buffers.md shows why."""
         names_a_wrong_size = self.form in ("floats", "f90_reals") and {"wide", "bare"} <= self.traits()
+        if self.form in KINDS and "described" in self.traits() and self.form not in ("type_size", "probe"):
+            return False
         may_lose_stores = {"bare", "kept"} <= self.traits() and "-O" in FLAGS[self.flags]
         return names_a_wrong_size or (self.build == "by-hand" and (self.may_be_refused() or may_lose_stores))
 
     def is_fortran(self) -> bool:
-        """False if the language itself forbids it."""
+        """False if the language itself forbids it, or it could show nothing."""
         form, traits = BUFFERS[self.form], self.traits()
         if "addressed" in traits and traits & {"mpi_f08", "f2008", "by-hand"}:
+            return False
+        if form.is_copy and "kept" not in traits:
             return False
         if "written" in traits and "intent(in)" in form.declare:
             return False

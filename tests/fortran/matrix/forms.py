@@ -19,6 +19,8 @@ class Buffer:
     # What is passed for a dummy `d`.
     actual: str = ""
     is_variable: bool = True
+    # The dummy is a copy of `store`, so that a right blocking call would look wrong.
+    is_copy: bool = False
 
 
 def each(pattern: str, *indices: int) -> list[str]:
@@ -45,6 +47,17 @@ OWNED = (DOMAIN, "allocate (h%owned(3, 4), h%cells(4), h%mixed(4))")
 SELF = ("class(domain), allocatable, target :: h", "allocate (h)\n" + OWNED[1])
 TOPS, BOTTOMS = each("t(#)%top%salt"), each("t(#)%bottom%salt")
 PAIRS = ("type(pair), target :: t(4)\ntype(cell), pointer :: q(:)", "q => t%bottom")
+
+
+def transposed(text: str, limits: str, declare: str = "", prepare: str = "") -> Buffer:
+    """Of the salt of a matrix `m`."""
+    cells = parts("m", 1, 2)
+    store = [cell.replace(")", f", {column})") for cell in cells for column in (1, 2)]
+    meant = [element for element in store if "salt" in element]
+    return Buffer(
+        f"transpose({text})", store, meant, limits, f"type(cell), target :: m(2, 2)\n{declare}", prepare, is_variable=False
+    )
+
 
 PLAIN = {
     "whole": Buffer("cells", CELLS, CELLS),
@@ -151,6 +164,14 @@ PLAIN = {
     "object": Buffer("h", ["h%nx", "h%picks(1)"], ["h%nx"], "mpi_f08 mpi", DOMAIN),
     "inherited": Buffer("w(2)%salt", parts("w"), ["w(2)%salt"], "", "type(wet_cell), target :: w(4)"),
     "inherited_parts": Buffer("w%salt", parts("w"), each("w(#)%salt"), PARTS, "type(wet_cell), target :: w(4)"),
+    "pointer_inherited": Buffer(
+        "p(2:3)",
+        parts("w"),
+        each("w(#)%salt", 2, 3),
+        "kept associated",
+        f"type(wet_cell), target :: w(4)\n{POINTER}",
+        "p => w%salt",
+    ),
     "constants": Buffer("[5, 6]", [], ["5", "6"], is_variable=False),
     "result": Buffer("number()", U, ROW[1:2], is_variable=False),
     "result_allocated": Buffer("allocated_number()", U, ROW[1:2], is_variable=False),
@@ -158,6 +179,12 @@ PLAIN = {
     "sum": Buffer("u(2, :) + 0 * two", U, ROW, is_variable=False),
     "constructor": Buffer("[u(2, 1), u(2, 2)]", U, ROW[:2], is_variable=False),
     "transposed": Buffer("transpose(u(2:3, :))", U, ROW + each("u(3, #)"), "associated+bare", is_variable=False),
+    "transposed_parts": transposed("m%salt", "any"),
+    "transposed_pointer": transposed("p", "any", "integer, pointer :: p(:, :)", "p => m%salt"),
+    "transposed_borrowed": transposed(
+        "h%p", "any", "type view\ninteger, pointer :: p(:, :)\nend type\ntype(view) h", "h%p => m%salt"
+    ),
+    "transposed_class": transposed("c%salt", "any", "class(cell), pointer :: c(:, :)", "c => m"),
     "literal": Buffer("'a)''('", [], ["'a)''('"], is_variable=False),
 }
 
@@ -203,9 +230,12 @@ BUFFERS = {
         "x", parts("c"), parts("c", 2, 4), "any", *CLASS, ("select type (x => c(2:4:2))\nclass default", "end select")
     ),
     "assumed_rank": Buffer("d", U, COLUMN, "bare native+kept", "integer, pointer :: d(..)", actual="from_zero()"),
+    "assumed_rank_parts": Buffer("d", CELLS, SALTS, "kept", "integer, target :: d(..)", actual="cells%salt", is_copy=True),
     "select_rank": selected(PLAIN["dummy_row"], "integer, target :: d(..)", "select rank (d)\nrank (1)"),
     "select_type": selected(PLAIN["dummy_row"], "class(*), target :: d(:)", "select type (d)\ntype is (integer)"),
-    "select_type_named": Buffer("x", parts("c"), parts("c"), "bare", *CLASS, ("select type (x => c)\ntype is (cell)", "end select")),
+    "select_type_named": Buffer(
+        "x", parts("c"), parts("c"), "bare", *CLASS, ("select type (x => c)\ntype is (cell)", "end select")
+    ),
     "select_type_section": Buffer(
         "x", parts("c"), parts("c", 2, 4), "any", *CLASS, ("select type (x => c(2:4:2))\ntype is (cell)", "end select")
     ),
@@ -233,8 +263,8 @@ KINDS = {
     "f90_reals": Kind("call MPI_Type_create_f90_real(6, 37, made, e)\n" + copied("own", "got", 4, "made") + SAME, "wide"),
     "narrow_reals": Kind(copied("narrow(1)", "narrow(5)", 2, "MPI_REAL") + "is_right = all(narrow(5:) == [1, 2, 7, 8])", "wide"),
     "pairs": Kind(PAIR + copied("own", "got", 2, "made") + SAME, "wide+bare"),
-    "points": Kind(copied("points", "got_points", 4, "MPI_REAL") + SAME_POINTS, "wide+bare"),
-    "points_as_pairs": Kind(PAIR + copied("points", "got_points", 2, "made") + SAME_POINTS, "wide+bare"),
+    "points": Kind(copied("points", "got_points", 4, "MPI_REAL") + SAME_POINTS, "wide"),
+    "points_as_pairs": Kind(PAIR + copied("points", "got_points", 2, "made") + SAME_POINTS, "wide"),
     "type_size": Kind("call MPI_Type_size(MPI_REAL, n, e)\nis_right = 8 * n == storage_size(own)", ""),
     "sizeof": Kind("call MPI_Sizeof(own, n, e)\nis_right = 8 * n == storage_size(own)", "bare"),
     "probe": Kind(

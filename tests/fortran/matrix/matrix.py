@@ -21,6 +21,14 @@ from cells import FLAGS, Cell, all_cells
 
 GFORTRAN = os.environ.get("FC", "gfortran")
 THINGS = (Path(__file__).parent / "things.f90").read_text()
+# Shoal's two, and what gfortran says itself of a buffer that it cannot pass.
+REFUSALS = [
+    r"^shoal: MPI_\w+: ",
+    r"Error: in \w+, gfortran may pass",
+    "Error: There is no specific subroutine for the generic .mpi_",
+    "Error: .*[Ee]xplicit interface",
+    "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type)",
+]
 # The words before a cell's source, and after it.
 Command = tuple[list[str], list[str]]
 
@@ -56,7 +64,7 @@ def command(prefix: Path, build: str) -> Command:
 
 
 def outcome(cell: Cell, words: Command) -> tuple[str, str]:
-    """One of right, refused, wrong and crashed, with what was printed."""
+    """One of right, refused, uncompiled, wrong and crashed, with what was printed."""
     with tempfile.TemporaryDirectory() as folder:
         (Path(folder) / "cell.f90").write_text(THINGS + cell.source())
         for step in [*words[0], "-w", *FLAGS[cell.flags].split(), "cell.f90", *words[1]], ["./cell"]:
@@ -67,7 +75,9 @@ def outcome(cell: Cell, words: Command) -> tuple[str, str]:
         return "wrong", ""
     if run.returncode == 0 and run.stdout == "right\n":
         return "right", ""
-    refusal = re.search(r"(Error: |internal compiler error|^shoal: MPI_\w+: ).*", run.stderr, re.MULTILINE)
+    if "internal compiler error" in run.stderr and cell.crashes_gfortran():
+        return "uncompiled", ""
+    refusal = re.search(f"({'|'.join(REFUSALS)}).*", run.stderr, re.MULTILINE)
     return ("refused", refusal[0]) if refusal and run.returncode != 0 else ("crashed", " ".join(run.stderr.split())[:200])
 
 
@@ -97,8 +107,8 @@ def main() -> int:
     totals: Counter[str] = Counter()
     with ThreadPoolExecutor(arguments.jobs) as pool:
         for cell, (result, text) in zip(cells, pool.map(lambda cell: outcome(cell, commands[cell.build]), cells), strict=True):
-            holds = result == "right" or (cell.may_be_refused() if result == "refused" else cell.is_unseen())
-            totals["FAILED" if not holds else result if result in ("right", "refused") else "unseen"] += 1
+            holds = result in ("right", "uncompiled") or (cell.may_be_refused() if result == "refused" else cell.is_unseen())
+            totals["FAILED" if not holds else "unseen" if result in ("wrong", "crashed") else result] += 1
             if arguments.verbose or not holds:
                 print("ok" if holds else "FAILED", cell, result, text, flush=True)
     print(", ".join(f"{count} {result}" for result, count in totals.most_common()))

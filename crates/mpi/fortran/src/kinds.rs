@@ -127,7 +127,10 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
         if held.is_some() && held == described.number {
             return;
         }
-        // A derived type does not show its reals, but they have the datatype's size if they fill it.
+        // A derived type does not show its reals. That wide ones would fill it proves nothing, since half of it may be meant.
+        if described.has_promoted {
+            refuse_unconfirmed();
+        }
         let is_confirmed = || {
             let element_bytes = Some(section::element_bytes(buffer));
             held.is_none()
@@ -135,9 +138,6 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
                     || datatype >= FIRST_MADE && fills(element_bytes, Some(1), datatype)
                     || section::is_scalar(buffer) && fills(element_bytes, count, datatype))
         };
-        if described.has_promoted && !is_confirmed() {
-            refuse_unconfirmed();
-        }
         let may_be_wide = described.has_default_real && ARE_FLAGS_UNKNOWN.load(Relaxed);
         if may_be_wide
             && section::has_derived_type(buffer)

@@ -39,6 +39,8 @@ pub struct Buffer {
     pub is_misplaced: bool,
     /// A section of `class(*)`, which is as misplaced if it holds strings.
     pub is_unlimited_section: bool,
+    pub is_unlimited: bool,
+    pub is_literal_string: bool,
     pub is_polymorphic: bool,
     /// Not only a part of something polymorphic.
     pub is_class: bool,
@@ -46,6 +48,10 @@ pub struct Buffer {
     pub is_c_pointer: bool,
     /// gfortran hands on its descriptor with the lower bounds that it has.
     pub keeps_bounds: bool,
+    /// Its descriptor was made by a caller, and may be that of a copy or be misplaced.
+    pub is_handed_on: bool,
+    /// gfortran makes `transpose` by swapping the dimensions of a descriptor.
+    pub is_transposed: bool,
     /// What `associate` makes of it.
     pub name: Option<Name>,
 }
@@ -74,7 +80,8 @@ impl Buffer {
         } else if let Some(variable) = text.strip_prefix("%REF=") {
             Some(Self { is_address: true, ..Self::read(variable, scopes)? })
         } else if !text.contains(['#', '[']) {
-            value(Origin::Constant, text.starts_with("(/ ").into())
+            let constant = value(Origin::Constant, text.starts_with("(/ ").into())?;
+            Some(Self { is_literal_string: text.ends_with('\''), ..constant })
         } else if let Some(at) = text.find('[').filter(|_| !name.is_empty() && text.ends_with(']')) {
             Self::function(&text[..at], text[at..].trim_start_matches('['), scopes)
         } else if text.ends_with("/)") || !name.is_empty() {
@@ -89,7 +96,12 @@ impl Buffer {
     fn function(name: &str, arguments: &str, scopes: &Scopes) -> Option<Self> {
         let method = name.rsplit_once('%').map(|(_, method)| scopes.method(method));
         let declared = scopes.with_data(method.as_ref().unwrap_or(&scopes.any(name)));
-        let rank = if declared.0.is_empty() || declared.0.contains("INTRINSIC") || declared.has("ELEMENTAL") {
+        let is_intrinsic = declared.0.is_empty() || declared.0.contains("INTRINSIC");
+        if is_intrinsic && name.contains("transpose") {
+            let matrix = Self::read(syntax::arguments(arguments)?.first()?, scopes)?;
+            return Some(Self { origin: Origin::Value, has_gaps: true, is_transposed: true, ..matrix });
+        }
+        let rank = if is_intrinsic || declared.has("ELEMENTAL") {
             intrinsic_rank(name, &syntax::arguments(arguments)?, scopes)?
         } else {
             declared.rank()
@@ -227,8 +239,11 @@ impl Buffer {
         self.is_pointer = array.has("POINTER") && !array.has("CLASS");
         self.is_section = subscripts != "FULL";
         self.is_misplaced |= array.has("DEFERRED") && !knows_length && has_offset;
-        self.is_unlimited_section |= array.0.contains("__class__STAR") && has_offset;
+        self.is_unlimited = array.0.contains("__class__STAR");
+        self.is_unlimited_section |= self.is_unlimited && has_offset;
         self.is_polymorphic |= array.has("CLASS");
+        self.is_handed_on =
+            array.has("AS_ASSUMED_RANK") && !(array.is_surely("ALLOCATABLE") || array.is_surely("POINTER"));
         self.keeps_bounds = array.has("AS_ASSUMED_RANK") || array.has("CRAY-POINTEE");
         Some(self)
     }

@@ -44,7 +44,7 @@ impl Compiler {
         let (mut arguments, mut options) = (env::args_os().skip(1), Vec::new());
         while let Some(argument) = arguments.next() {
             let value = WITH_VALUE.iter().any(|it| argument == *it).then(|| arguments.next()).flatten();
-            if argument.as_bytes().strip_prefix(b"-fplugin=") != Some(plugin.as_os_str().as_bytes()) {
+            if !names_this_plugin(&argument) {
                 options.push([argument].into_iter().chain(value).collect());
             }
         }
@@ -203,6 +203,12 @@ impl Compiler {
         fs::write(&copy, text.chars().map(|letter| letter as u8).collect::<Vec<_>>())?;
         Ok(copy)
     }
+}
+
+/// pkg-config has a name of its own for it, since gfortran objects to one name by two paths.
+fn names_this_plugin(argument: &std::ffi::OsStr) -> bool {
+    let file = Path::new(argument).file_name().unwrap_or_default();
+    argument.as_bytes().starts_with(b"-fplugin=") && file.as_bytes().starts_with(b"shoal_gfortran")
 }
 
 /// Like GCC, it passes over a `TMPDIR` that is gone.

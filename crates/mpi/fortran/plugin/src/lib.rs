@@ -42,9 +42,6 @@ unsafe extern "C" fn plugin_init(plugin: &[*const c_char; 2], version: &*const c
     process::exit(1)
 }
 
-/// The C descriptors of earlier versions of gfortran have faults of their own.
-const FIRST_WITH_C_DESCRIPTORS: u32 = 12;
-
 fn compile(mut compiler: Compiler, version: u32) -> io::Result<Infallible> {
     let (descriptors, calls) = choose(&mut compiler, version)?;
     let errors: Vec<String> = calls.iter().flatten().flat_map(|it| it.errors(version)).collect();
@@ -64,7 +61,7 @@ fn compile(mut compiler: Compiler, version: u32) -> io::Result<Infallible> {
 fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Option<Vec<Call>>)> {
     let are_right = |calls: &Vec<Call>| calls.iter().all(|it| it.errors(version).next().is_none());
     let native = compiler.calls(Descriptors::Native)?;
-    if version >= FIRST_WITH_C_DESCRIPTORS
+    if version >= verdict::FIRST_WITH_MENDED_DESCRIPTORS
         && native.iter().flatten().any(Call::needs_c_descriptors)
         && let Some(calls) = compiler.calls(Descriptors::C)?.filter(are_right)
     {

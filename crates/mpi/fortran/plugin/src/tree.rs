@@ -75,7 +75,7 @@ impl Reader {
             }
         } else if let Some(sides) = line.strip_prefix("POINTER ASSIGN ").map(syntax::simplify) {
             let target = syntax::split(&sides, ' ').get(1).and_then(|it| Buffer::read(it, &self.scopes));
-            self.may_point_to_parts |= target.is_some_and(|it| it.is_parts);
+            self.may_point_to_parts |= target.is_none_or(|it| it.is_parts);
         } else if let Some((name, arguments)) = called(line) {
             self.call(name, arguments);
         }

@@ -9,6 +9,9 @@ const COPY_IT: &str = "Copy it to a variable";
 /// Up to this version of gfortran, the library can refuse just those arrays of `class(*)` that may hold strings.
 const LAST_TO_SHOW_UNLIMITED_STRINGS: u32 = 12;
 
+/// Earlier versions of gfortran have more faults in their own descriptors, and many in C's.
+pub const FIRST_WITH_MENDED_DESCRIPTORS: u32 = 12;
+
 impl Call {
     pub fn errors(&self, version: u32) -> impl Iterator<Item = String> {
         self.buffers.iter().zip(self.procedure.buffers).filter_map(move |(buffer, &(at, is_written))| {
@@ -24,6 +27,7 @@ impl Call {
     /// What the buffer is, and what to do about it.
     fn fault(&self, it: &Buffer, is_written: bool, version: u32) -> Option<(&'static str, &'static str)> {
         let (is_bare, is_kept) = (!self.procedure.has_interface, self.procedure.keeps_addresses);
+        let is_described_badly = !is_bare && version < FIRST_WITH_MENDED_DESCRIPTORS;
         let name = it.name.unwrap_or_default();
         Some(if it.is_misplaced {
             (
@@ -32,8 +36,16 @@ impl Call {
             )
         } else if it.is_address && !is_bare {
             ("which is passed by %VAL or %REF", "Make a pointer of it with c_f_pointer")
+        } else if it.is_transposed && it.is_parts {
+            ("the transpose of a part of each element", COPY_IT)
         } else if it.is_unlimited_section && version > LAST_TO_SHOW_UNLIMITED_STRINGS {
             ("a section of an array of class(*), which may hold strings", "Use select type")
+        } else if is_described_badly && it.is_unlimited {
+            ("an array of class(*)", "Use select type, or gfortran 12")
+        } else if is_described_badly && it.is_literal_string {
+            ("a constant string", COPY_IT)
+        } else if is_described_badly && it.is_c_pointer && it.rank == 0 {
+            ("a scalar of type(c_ptr)", "Pass an array of one")
         } else if name.drops_strides {
             ("an associate name for a polymorphic section with gaps", "Pass the section itself")
         } else if name.loses_length && !is_bare && it.rank > 0 {
@@ -83,10 +95,33 @@ impl Call {
 /// The library believes a C descriptor, since a wrong one looks like any other.
 fn suits_c_descriptors(it: &Buffer) -> bool {
     !(it.name.is_some()
+        || it.is_handed_on
+        || it.is_transposed
         || it.is_polymorphic
         || it.has_deferred_length
         || it.has_awkward_parts
         || it.has_vector_subscript
         || it.is_pointer && it.is_section
         || it.origin == Origin::Constant && it.rank > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn gfortran_11_may_not_describe_what_only_later_ones_get_right() {
+        let tree = "procedure name = s
+  symtree: 'd' || symbol: 'd'
+    type spec : (CLASS __class__STAR_1_0t)
+  symtree: '__class__STAR_1_0t' || symbol: '__class__STAR_1_0t'
+    (_data (DERIVED STAR) POINTER DIMENSION (1 [0] AS_ASSUMED_SHAPE 1 () ) PRIVATE)
+  symtree: 'a' || symbol: 'a'
+    type spec : (DERIVED c_ptr)
+  code:
+  CALL mpi_send_ts ((s:d))
+  CALL mpi_send_ts (('salt'))
+  CALL mpi_send_ts ((s:a))";
+        let (calls, _) = crate::tree::read(tree);
+        let errors = |version| calls.iter().flat_map(|it| it.errors(version)).count();
+        assert_eq!([11, 12].map(errors), [3, 0]);
+    }
 }

@@ -1,0 +1,3 @@
+extern "C" void model();
+
+int main() { model(); }
