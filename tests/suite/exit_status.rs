@@ -53,9 +53,7 @@ fn a_respawn_is_no_excuse_unless_the_job_recovers() {
     }
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "left: Some(0)")]
 fn having_left_a_communicator_is_no_excuse_for_a_later_crash() {
     for remedy in ["shrink", "acknowledge"] {
         let model = Model::new("finalize 9");
@@ -78,7 +76,7 @@ fn having_been_an_idle_spare_in_a_scripts_first_program_is_no_excuse_in_its_seco
 
 #[test]
 fn a_wrapper_hides_no_failure_after_finalizing() {
-    for (harm, status) in [("after 11", 139), ("after -3", 3), ("", 0)] {
+    for (harm, status) in [("after 11", 139), ("after 9", 137), ("after -3", 3), ("", 0)] {
         let model = Model::piped(harm);
         assert_status(model.job.layout("2x1").run(), status);
     }

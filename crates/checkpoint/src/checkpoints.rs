@@ -14,6 +14,7 @@ use crate::image::{Header, Image, Label};
 use crate::memory::Memory;
 use crate::partners::Partners;
 use crate::saver::Saver;
+use crate::seeds::Seeds;
 use crate::{announce, draw_id, first_rank, program};
 
 /// Part of a rank's state, under its name.
@@ -41,13 +42,14 @@ struct FirstValue {
     since: Option<u64>,
 }
 
-/// What a rank's pass has done with windows. If both hold, on any ranks, a restore could overwrite an access.
+/// What a rank's pass has done with windows. Each field has a bit for each window, the same on all ranks.
+/// If a window is in both, on any ranks, a restore could overwrite an access.
 #[derive(Default)]
 pub struct WindowUse {
-    /// It has restored an array that lies in a window.
-    pub has_restored: bool,
-    /// It has gone from restoring an array to accessing another rank, with no collective in between.
-    pub has_accessed_early: bool,
+    /// Those in which it has restored an array.
+    pub restored: u64,
+    /// Those that it has accessed after restoring an array, with no sign that the target had done so too.
+    pub accessed_early: u64,
 }
 
 /// This rank's checkpoints, and its copies of others'.
@@ -68,6 +70,9 @@ pub struct Checkpoints<'job> {
     /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, FirstValue>,
+    /// The names that any pass has restored.
+    ever_restored: BTreeSet<String>,
+    seeds: Seeds,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
@@ -100,6 +105,8 @@ impl<'job> Checkpoints<'job> {
             restored: BTreeSet::new(),
             types: BTreeMap::new(),
             first_values: BTreeMap::new(),
+            ever_restored: BTreeSet::new(),
+            seeds: Seeds::default(),
             first_balance: 0,
             rack,
             lost_output: None,
@@ -143,7 +150,18 @@ impl<'job> Checkpoints<'job> {
             }
             self.types.insert(name.into(), ours);
         }
-        match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(|it| &*it.bytes)) {
+        let (saved, first) =
+            (image.and_then(|image| image.array(name)), self.first_values.get(name).map(|it| &*it.bytes));
+        if saved.is_none() {
+            self.seeds.note(name, region, first);
+        }
+        // A spare may yet have to go back to a checkpoint that lacks the array.
+        let is_new = self.ever_restored.insert(name.into());
+        let found = is_new.then(|| FirstValue {
+            bytes: region.to_vec(0, region.len()),
+            since: saved.map(|_| self.latest.number),
+        });
+        match saved.or(first) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),
             Some(saved) => {
                 fail!(
@@ -153,13 +171,20 @@ impl<'job> Checkpoints<'job> {
                     saved.len()
                 )
             }
-            None => {
-                let first = FirstValue { bytes: region.to_vec(0, region.len()), since: None };
-                self.first_values.insert(name.into(), first);
-            }
+            None => {}
         }
+        self.first_values.extend(found.map(|first| (name.into(), first)));
         self.restored.insert(name.into());
         Ok(())
+    }
+
+    /// Restores the arrays that the checkpoint has with no bytes, and returns their names.
+    pub fn restore_empty_arrays(&mut self) -> Vec<String> {
+        let image = self.memory.image(self.latest.number, self.comm.rank());
+        let empty = image.iter().flat_map(|image| &image.header.arrays).filter(|(_, bytes)| *bytes == 0);
+        let names = Vec::from_iter(empty.map(|(name, _)| name.clone()));
+        self.restored.extend(names.iter().cloned());
+        names
     }
 
     /// Makes a checkpoint of `arrays`, which may change as soon as it returns. All ranks call it, with no message on its way.
@@ -224,6 +249,15 @@ impl<'job> Checkpoints<'job> {
         self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))
     }
 
+    /// Prints the `notice` of the first rank that has one. All ranks call it.
+    pub fn announce_first(&self, notice: Option<String>) -> Result {
+        let is_first = first_rank(&self.comm, notice.is_some())? == Some(self.comm.rank());
+        if let Some(notice) = notice.filter(|_| is_first) {
+            announce(format_args!("{notice}"));
+        }
+        Ok(())
+    }
+
     /// The name of the folder in which this job writes its checkpoints.
     pub fn folder_name(&self) -> OsString {
         run_name(self.comm.job_id())
@@ -283,12 +317,27 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
-        let WindowUse { has_restored, has_accessed_early } = self.window_use;
-        let mut ranks_at = [0, 0, 0, has_restored.into(), has_accessed_early.into()];
+        let WindowUse { restored, accessed_early } = self.window_use;
+        let mut ranks_at = [
+            0,
+            0,
+            0,
+            (restored != 0).into(),
+            (accessed_early != 0).into(),
+            self.seeds.is_any_overwritten().into(),
+        ];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
-        let [commit, wait, end, restorers, early_origins] = ranks_at;
+        let [commit, wait, end, restorers, early_origins, overwriters] = ranks_at;
+        let seeds = std::mem::take(&mut self.seeds);
+        if overwriters > 0 {
+            seeds.check(&self.comm)?;
+        }
+        let mut windows = [restored, accessed_early];
         if restorers > 0 && early_origins > 0 {
+            self.comm.allreduce(InPlace, &mut windows, Operation::BitOr)?;
+        }
+        if windows[0] & windows[1] != 0 {
             fail!(
                 Misuse,
                 "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"
@@ -318,7 +367,7 @@ impl<'job> Checkpoints<'job> {
     /// For when all have agreed that the loop is finished. The job may yet fail, so the disk's checkpoint stays until all have finalized.
     pub(crate) fn end_run(&mut self) {
         if let Some(clean_up) = self.clean_up.take() {
-            self.comm.after_finalizing(clean_up);
+            shoal::raw::after_finalizing(clean_up);
         }
     }
 
@@ -328,6 +377,8 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         self.restored.clear();
         self.types.clear();
+        self.seeds = Seeds::default();
+        self.window_use = WindowUse::default();
         self.first_balance = self.comm.backlog().balance;
         self.meet()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);
