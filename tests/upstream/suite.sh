@@ -83,7 +83,10 @@ check_open_coarrays() {
 build_ga() { build_by_cmake -DENABLE_I8=OFF -DMPIEXEC_MAX_NUMPROCS=4; }
 check_ga() { ctest --test-dir build --output-on-failure --no-tests=error; }
 
-build_scalapack() { build_by_cmake -DCMAKE_C_COMPILER=mpicc -DCMAKE_Fortran_COMPILER=mpifort; }
+# Its estimates of condition read a real that they have not set, and a test or two then fail under any MPI.
+build_scalapack() {
+    build_by_cmake -DCMAKE_C_COMPILER=mpicc -DCMAKE_Fortran_COMPILER=mpifort -DCMAKE_Fortran_FLAGS=-finit-real=zero
+}
 check_scalapack() { check_ga; }
 
 build_mumps() {

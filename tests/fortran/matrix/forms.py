@@ -172,6 +172,14 @@ PLAIN = {
         f"type(wet_cell), target :: w(4)\n{POINTER}",
         "p => w%salt",
     ),
+    "pointer_remapped": Buffer("p", U, ROW, "bare", "integer, pointer :: p(:, :)", "p(0:1, 0:1) => u(2, :)"),
+    "dummy_whole_assumed_size": Buffer("d", U, COLUMN, "associated", "integer, target :: d(1, 0:*)", actual="u(:, 2)"),
+    "dummy_of_parts": Buffer("d", each("d(#)"), each("d(#)"), "bare", "integer, target :: d(:)", actual="salts()"),
+    "reshaped_parts": Buffer("reshape(cells%salt, [2, 2])", CELLS, SALTS, is_variable=False),
+    "spread_parts": Buffer("spread(cells%salt, 2, 1)", CELLS, SALTS, "associated+bare", is_variable=False),
+    "packed_parts": Buffer("pack(cells%salt, .true.)", CELLS, SALTS, is_variable=False),
+    "bracketed_parts": Buffer("(cells%salt)", CELLS, SALTS, is_variable=False),
+    "converted_parts": Buffer("int(cells%salt)", CELLS, SALTS, is_variable=False),
     "constants": Buffer("[5, 6]", [], ["5", "6"], is_variable=False),
     "result": Buffer("number()", U, ROW[1:2], is_variable=False),
     "result_allocated": Buffer("allocated_number()", U, ROW[1:2], is_variable=False),
@@ -209,7 +217,7 @@ def addressed(form: Buffer) -> Buffer:
     return replace(form, inside=("call MPI_Send(%val(0_8), 0, MPI_BYTE, MPI_PROC_NULL, 0, MPI_COMM_SELF, e)", ""))
 
 
-NO_SELECTORS = ("by_value", "by_reference", "row_by_reference", "dummy_untyped")
+NO_SELECTORS = ("by_value", "by_reference", "row_by_reference", "dummy_untyped", "dummy_whole_assumed_size")
 NESTED = ("associate (y => u(2, :))\nassociate (x => y)", "end associate\nend associate")
 LABELLED = "if (two == 2) then\nif (e == 0) goto 10\n10 end if"
 BUFFERS = {
