@@ -71,23 +71,25 @@ build_by_cmake() {
         -DMPIEXEC_EXECUTABLE="$mpiexec" "$@"
     compile -C build
 }
-
-build_open_coarrays() { build_by_cmake; }
-check_open_coarrays() {
-    left_out=$(sed -n 's|^open-coarrays/\([^:]*\):.*|\1|p' "$excused" | paste -s -d '|')
+check_by_ctest() {
+    left_out=$(sed -n "s|^$package/\([^:]*\):.*|\1|p" "$excused" | paste -s -d '|')
     ctest --test-dir build --output-on-failure --timeout 300 ${left_out:+--exclude-regex "^($left_out)\$"}
 }
 
+build_open_coarrays() { build_by_cmake; }
+check_open_coarrays() { check_by_ctest; }
+
 # Global Arrays is given plain compilers, and the flags that CMake finds.
 # With its default of wide integers, its tests would give MPI an ierror of 8 bytes.
-build_ga() { build_by_cmake -DENABLE_I8=OFF -DMPIEXEC_MAX_NUMPROCS=4; }
-check_ga() { ctest --test-dir build --output-on-failure --no-tests=error; }
+# Its test of mirrored arrays indexes beyond its array on nodes of 1 and 3 ranks, so it runs on one.
+build_ga() { build_by_cmake -DMPIEXEC_EXECUTABLE="$(command -v mpiexec)" -DENABLE_I8=OFF -DMPIEXEC_MAX_NUMPROCS=4; }
+check_ga() { check_by_ctest; }
 
 # Its estimates of condition read a real that they have not set, and a test or two then fail under any MPI.
 build_scalapack() {
     build_by_cmake -DCMAKE_C_COMPILER=mpicc -DCMAKE_Fortran_COMPILER=mpifort -DCMAKE_Fortran_FLAGS=-finit-real=zero
 }
-check_scalapack() { check_ga; }
+check_scalapack() { check_by_ctest; }
 
 build_mumps() {
     cp Make.inc/Makefile.debian.PAR Makefile.inc

@@ -52,6 +52,8 @@ pub struct Buffer {
     pub is_handed_on: bool,
     /// gfortran makes `transpose` by swapping the dimensions of a descriptor.
     pub is_transposed: bool,
+    /// Such as `(cells%depth)`. gfortran 16 passes a name for that value wrongly.
+    pub is_bracketed_parts: bool,
     /// What `associate` makes of it.
     pub name: Option<Name>,
 }
@@ -89,7 +91,9 @@ impl Buffer {
             value(Origin::Value, name.is_empty().into())
         } else {
             let (operation, "") = syntax::group(text)? else { return None };
-            value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)
+            let result = value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)?;
+            let bracketed = operation.strip_prefix("parens ").and_then(|it| Self::read(it, scopes));
+            Some(Self { is_bracketed_parts: bracketed.is_some_and(|it| it.is_parts), ..result })
         }
     }
 
