@@ -110,7 +110,7 @@ endef
 
 .PHONY: mount-tests calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
-.PHONY: mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
+.PHONY: status-rule mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -413,6 +413,9 @@ aborts: all
 
 hundred-faults: all
 	$(CARGO) test --locked -p shoal-tests --test suite joining:: -- --ignored --test-threads 1 --nocapture
+
+status-rule: all hydra open-mpi
+	$(CARGO) test --locked -p shoal-tests --test suite status_rule:: -- --ignored --nocapture
 
 mishaps: all
 	$(CARGO) test --locked -p shoal-tests --test suite mishaps:: -- --ignored --nocapture

@@ -1,23 +1,36 @@
 /* A small model, for the rule that status 0 means a right result. usage: exit_status RESULT [STAGE HARM [RANK]]
  *
  * Ranks add up steps, and shrink when one is lost. The first of those left writes the sum after MPI_Finalize.
- * At STAGE, the rank does itself HARM: it raises that signal, or exits with the negative of it. RANK -1 is every rank. */
+ * At STAGE, the rank does itself HARM: it raises that signal, or exits with the negative of it. VICTIMS is how many ranks do so.
+ * A rank that stops is woken when the others have long given it up. With the harm IDLE it only waits, for a fault of the launcher's. */
 #include "check.h"
 
 #include <mpi-ext.h>
 #include <signal.h>
 
-enum { STEPS = 20 };
+enum { STEPS = 20, IDLE = 100 };
 
 static const char *stage = "";
 static int harm, victim;
 
+static int is_victim(void) {
+    return rank >= victim && rank < victim + (getenv("VICTIMS") ? atoi(getenv("VICTIMS")) : 1);
+}
+
 static void reach(const char *now) {
-    if (strcmp(now, stage) != 0 || (rank != victim && victim >= 0))
+    if (strcmp(now, stage) != 0 || !is_victim())
         return;
+    stage = "";
+    CHECK(write(1, "the fault strikes\n", 18) == 18, "no output");
     if (harm <= 0)
         exit(-harm);
-    raise(harm);
+    timer_t alarm_clock;
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT}, &alarm_clock);
+    timer_settime(alarm_clock, 0, &(struct itimerspec){.it_value.tv_sec = 20}, NULL);
+    if (harm == IDLE)
+        sleep(4);
+    else
+        raise(harm);
 }
 
 static void reach_finalize(int unused) {
@@ -73,7 +86,7 @@ int main(int argc, char **argv) {
         MPI_Abort(comm, atoi(getenv("ABORT")));
 
     reach("end");
-    if (strcmp(stage, "finalize") == 0 && rank == victim) {
+    if (strcmp(stage, "finalize") == 0 && is_victim()) {
         signal(SIGALRM, reach_finalize);
         ualarm(200000, 0);
     } else if (strcmp(stage, "finalize") == 0) {

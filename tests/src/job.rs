@@ -143,7 +143,17 @@ impl Job {
 
     /// Runs under Open MPI's launcher, with options that are split at spaces.
     pub fn run_under_open_mpi(&self, options: &str, ranks: usize) -> Run {
-        let mut mpirun = Command::new(built("openmpi/bin/mpirun", "make open-mpi"));
+        self.run_by_mpirun(Command::new(built("openmpi/bin/mpirun", "make open-mpi")), options, ranks)
+    }
+
+    /// The same with the option that lets survivors go on. That launcher then deadlocks now and then, which gives status 124 or 137.
+    pub fn run_under_tolerant_open_mpi(&self, ranks: usize) -> Run {
+        let mut timeout = Command::new("timeout");
+        timeout.args(["--foreground", "-k", "2", "45"]).arg(built("openmpi/bin/mpirun", "make open-mpi"));
+        self.run_by_mpirun(timeout, "--runtime-options recoverable", ranks)
+    }
+
+    fn run_by_mpirun(&self, mut mpirun: Command, options: &str, ranks: usize) -> Run {
         let options = format!("--allow-run-as-root --oversubscribe --bind-to none {options} -n {ranks}");
         self.finish(mpirun.args(words(&options)).arg(&self.program), ranks)
     }

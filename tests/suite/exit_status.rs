@@ -9,13 +9,13 @@ use tempfile::NamedTempFile;
 const REFERENCE: &str = "210";
 
 /// The model, and the file for its result.
-struct Model {
-    job: Job,
+pub struct Model {
+    pub job: Job,
     result: NamedTempFile,
 }
 
 impl Model {
-    fn new(harm: &str) -> Self {
+    pub fn new(harm: &str) -> Self {
         let result = NamedTempFile::new().unwrap();
         Self { job: Program::test("exit_status").job(&format!("{} {harm}", result.path().display())), result }
     }
@@ -27,7 +27,7 @@ impl Model {
         Self { job: Program::at(repository().join("tests/programs/pipe.sh")).job(&arguments), result }
     }
 
-    fn has_result(&self) -> bool {
+    pub fn has_result(&self) -> bool {
         fs::read_to_string(&self.result).unwrap() == REFERENCE
     }
 }
@@ -93,4 +93,24 @@ fn an_earlier_jobs_list_of_excuses_is_refused() {
     let (model, list) = (Model::new(""), NamedTempFile::new().unwrap());
     let run = model.job.env("SHOAL_EXCUSED", list.path().to_str().unwrap()).run_under_hydra(2);
     assert!(!run.status.success() && run.stderr.contains("SHOAL_EXCUSED"), "{run}");
+}
+
+#[test]
+fn a_pipeline_hides_no_crash_from_another_launcher() {
+    // The survivors' finalizing fails, nobody survives, and nobody notices.
+    for (harm, victims) in [("end 9", "1"), ("step 11", "3"), ("after 9", "1"), ("", "0")] {
+        let model = Model::piped(harm);
+        let job = model.job.env("VICTIMS", victims);
+        let srun = "srun --mpi=pmi2 --kill-on-bad-exit=0 --wait=0 --nodes=3";
+        for run in [job.run_under_tolerant_hydra(3), job.run_under_slurm(srun)] {
+            assert!(run.status.success() == harm.is_empty() && run.status.code() != Some(125), "{run}");
+        }
+    }
+}
+
+#[test]
+fn a_handler_that_obeys_the_earlier_action_for_sigterm_ends_the_job() {
+    let job = Program::test("chained_handler").job("").layout("1x1").start("STARTED");
+    let (status, output) = job.end_with(rustix::process::Signal::TERM);
+    assert!(status.code() == Some(143) && output.contains("CLEANED UP"), "{status}: {output}");
 }

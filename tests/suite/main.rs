@@ -56,6 +56,7 @@ mod slurm;
 mod spares;
 mod startup;
 mod status;
+mod status_rule;
 mod surroundings;
 mod tidal;
 mod topologies;

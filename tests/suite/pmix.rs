@@ -53,3 +53,29 @@ fn a_library_that_cannot_be_loaded_is_one_line() {
     assert!(!run.status.success() && run.stdout.is_empty() && run.stderr.lines().count() == 1, "{run}");
     assert!(run.stderr.contains("libpmix.so.2") && run.stderr.contains("--mpi=pmi2"), "{run}");
 }
+
+/// The rank that comes first leads its node.
+#[test]
+fn a_tasks_second_program_reads_nothing_of_its_first() {
+    let script = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(
+        &script,
+        r#"for first in 3 0 2 0 1 0; do [ $PMIX_RANK = $first ] || sleep 0.5; "$@" || exit; done"#,
+    )
+    .unwrap();
+    let arguments = format!(
+        "{} {} ragged 100000",
+        script.path().display(),
+        Program::test("collectives").path().display()
+    );
+    let run = Program::at("/bin/sh").job(&arguments).run_under_open_mpi("", 4);
+    assert!(run.status.success() && run.stdout.matches("of 4 passed").count() == 24, "{run}");
+}
+
+#[test]
+fn a_launchers_only_task_can_be_open_to_newcomers() {
+    let directory = tempfile::tempdir().unwrap();
+    let job = Program::test("collectives").job("ragged 100").env("SHOAL_ADDRESS", "127.0.0.1");
+    let run = job.env("SHOAL_JOIN_DIR", directory.path().to_str().unwrap()).run_under_open_mpi("", 1);
+    assert!(run.assert_passed() == 1 && directory.path().join("ticket").exists());
+}

@@ -52,6 +52,10 @@ enum Command {
     Witness {
         #[arg(long)]
         detach: bool,
+        #[arg(long)]
+        lever: Option<shoal::init::task::Lever>,
+        #[arg(long)]
+        process: Option<i32>,
     },
     /// Is one rank of the job that `shoal doctor` tries
     #[command(hide = true)]
@@ -94,8 +98,11 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
-        Command::Witness { detach: true } => Ok(node_monitor::detach().map(|()| 0)?),
-        Command::Witness { .. } => Ok(node_monitor::attend().map(|()| 0)?),
+        Command::Witness { detach: true, .. } => Ok(node_monitor::detach().map(|()| 0)?),
+        Command::Witness { lever: Some(lever), process: Some(process), .. } => {
+            Ok(node_monitor::attend_the_end(process, lever).map(|()| 0)?)
+        }
+        Command::Witness { lever, .. } => Ok(node_monitor::attend(lever).map(|()| 0)?),
         Command::Trial => doctor::take_part().map(|()| 0),
         Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),
     }

@@ -1,7 +1,7 @@
 //! The supervisor's event loop, and its policy on failures.
 //!
 //! Until Shoal's start-up is over, a failure on any machine ends the job on all, and all end together. From then
-//! on each supervisor minds its own ranks, and nothing that another says or fails to say can end them.
+//! on each supervisor minds its own ranks, and only a member's abort on another machine can end them.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -64,6 +64,8 @@ pub struct Supervisor<'job> {
     unfinished: usize,
     /// Whether Shoal's start-up is over. For other programs it never is.
     has_started: bool,
+    /// When an abort that a member began ends the job here, and with which status. Ranks that have heard of it end sooner.
+    abort: Option<(Instant, u8)>,
     clock: Clock,
     /// For how long ranks have been waiting at a barrier while one is stopped.
     stalled_for: Option<Duration>,
@@ -124,6 +126,7 @@ impl<'job> Supervisor<'job> {
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
+            abort: None,
             clock: Clock::start(),
             stalled_for: None,
             deserted_for: None,
@@ -166,6 +169,9 @@ impl<'job> Supervisor<'job> {
             if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() && !self.has_finished() {
                 self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
             }
+            if let Some((_, status)) = self.pending_abort().filter(|&(time, _)| time <= Instant::now()) {
+                self.fail("the job was aborted on another machine; ending it", status);
+            }
             self.finish_if_over();
         }
         self.await_recovery(inbox);
@@ -204,7 +210,8 @@ impl<'job> Supervisor<'job> {
             .then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
-        [tick, curfew, fault, self.reminder, self.time_limit].into_iter().flatten().min()
+        let abort = self.pending_abort().map(|(time, _)| time);
+        [tick, curfew, fault, abort, self.reminder, self.time_limit].into_iter().flatten().min()
     }
 
     fn has_finished(&self) -> bool {
@@ -393,7 +400,10 @@ impl<'job> Supervisor<'job> {
             }
             Statement::FailedFinalize => ledger.note_failed_finalize(rank),
             Statement::Aborted { code, recovered } => {
-                let status = ledger.status_of_abort(code, &recovered);
+                let status = ledger.status_of_abort(code, recovered.as_deref().unwrap_or_default());
+                if recovered.is_some() {
+                    self.spread_abort(status);
+                }
                 self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
             }
         }
@@ -408,6 +418,7 @@ impl<'job> Supervisor<'job> {
                 }
                 self.tree.send_on(link, &Note::Pong);
             }
+            Note::Aborted(status) => self.spread_abort(status),
             Note::Pong => self.survivors.hear(link),
             // The rest no longer matters to ranks that have ended.
             _ if self.pace.is_some() => {}
@@ -442,6 +453,18 @@ impl<'job> Supervisor<'job> {
         } else {
             self.fail(&format!("lost {machine}; ending the job"), 1);
         }
+    }
+
+    /// A machine that was frozen meanwhile would take the ended job for an outage.
+    fn spread_abort(&mut self, status: u8) {
+        if self.abort.is_none() {
+            self.abort = Some((Instant::now() + SAVING_GRACE, status));
+            self.tree.flood(&Note::Aborted(status));
+        }
+    }
+
+    fn pending_abort(&self) -> Option<(Instant, u8)> {
+        self.abort.filter(|_| self.verdict.is_none() && self.pace.is_none())
     }
 
     fn note_absence(&mut self, reason: String) {
@@ -503,6 +526,8 @@ impl<'job> Supervisor<'job> {
 
     fn bury(&mut self, rank: Rank, ending: Ending) {
         let ending = match ending {
+            // The launcher cannot see when the start-up of another library's program is over.
+            Ending::Unfinalized(0) if self.request_to_end.is_none() => ending,
             // It never came out of `MPI_Init`.
             Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
             ending => ending,

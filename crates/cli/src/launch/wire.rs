@@ -107,7 +107,8 @@ pub enum Statement {
     FailedFinalize,
     Aborted {
         code: i32,
-        recovered: Vec<Range<Process>>,
+        /// Given only by the rank that has begun the abort, and only if it was sure to be a member.
+        recovered: Option<Vec<Range<Process>>>,
     },
 }
 

@@ -75,3 +75,19 @@ fn ranks_are_warned_and_get_time_to_save_whatever_ends_the_job() {
         assert!(outcome.status != 0 && outcome.errors.contains("saved"), "{cause}: {outcome:?}");
     }
 }
+
+#[test]
+fn a_rank_of_another_library_that_exits_with_0_unfinalized_ends_the_job() {
+    let script = r#"bash -c 'echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -u $PMI_FD'
+        [ $PMI_RANK = 1 ] || sleep 1000"#;
+    run(&mut shell("-n 2 --timeout 60", script))
+        .assert_one_line(1, "without calling MPI_Finalize; ending the job");
+}
+
+#[test]
+fn the_parent_of_ranks_may_open_more_files_than_they() {
+    let script = "ulimit -Sn; grep files /proc/$PPID/limits | xargs";
+    let line = r#"ulimit -Sn 200; ulimit -Hn 900; exec "$0" run sh -c "$1""#;
+    let outcome = run(std::process::Command::new("sh").args(["-c", line, crate::support::SHOAL, script]));
+    assert_eq!(outcome.output, "200\nMax open files 900 900 files\n");
+}

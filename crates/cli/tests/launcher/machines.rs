@@ -428,6 +428,14 @@ fn a_program_that_is_not_shoals_ends_everywhere_if_it_aborts_or_loses_a_machine(
 }
 
 #[test]
+fn a_members_abort_ends_a_machine_whose_ranks_have_not_heard_of_it() {
+    let abort = r"bash -c 'echo cmd=recovered >&$PMI_FD; echo cmd=abort exitcode=9 >&$PMI_FD'";
+    let (job, script) =
+        (Job::new(3), format!(r#""$@" > /dev/null; [ $PMI_RANK = 2 ] && {abort}; sleep 600"#));
+    assert!(finish(job.start_all("--timeout 60", &script)).iter().all(|outcome| outcome.status == 9));
+}
+
+#[test]
 fn nobody_waits_for_a_rank_that_has_ended_on_another_machine() {
     let job = Job::new(3);
     for outcome in finish(job.start_all("", r#"[ $PMI_RANK = 2 ] || exec "$@" 2> /dev/null"#)) {

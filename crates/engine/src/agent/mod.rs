@@ -283,6 +283,15 @@ impl Agent {
         self.job.own().zip(vitals).all(is_known) && self.has_told_neighbours()
     }
 
+    /// Whether no process is left, and one failed at work that nobody has recovered from or aborted for.
+    pub fn is_job_lost(&self) -> bool {
+        let log = self.state.detector.failure_log();
+        let has_aborted = log.abort.is_some_and(|abort| !abort.is_in_doubt);
+        self.failed_nodes().count() == self.job.nodes()
+            && !log.recovered.covers(&log.unfinished)
+            && !has_aborted
+    }
+
     /// Whether all processes of a node have failed.
     pub fn has_node_failed(&self, node: Node) -> bool {
         !self.state.detector.living_nodes().contains(node)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use shoal::diagnose::{CallSite, claim_last_line};
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::raw::Complaint;
+use shoal_os::exit::disguise::{self, SignalAction};
 use shoal_os::exit::{self, Outcome};
 
 use crate::abi::*;
@@ -112,6 +113,27 @@ fn is_first_error() -> bool {
 fn succeeds(timeout: Duration, step: &dyn Fn()) -> bool {
     // SAFETY: the process is ending, has abandoned its output, and uses the engine no more once a step has failed.
     unsafe { exit::haltable_attempt(timeout, step) == Outcome::Done }
+}
+
+/// Stands in for the C library's, so that the program [does not see](exit::disguise) Shoal's handler.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigaction(number: i32, new: *const SignalAction, old: *mut SignalAction) -> i32 {
+    // SAFETY: the caller keeps C's rules.
+    unsafe { disguise::sigaction(number, new, old) }
+}
+
+/// Likewise.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn signal(number: i32, handler: usize) -> usize {
+    // SAFETY: the caller keeps C's rules.
+    unsafe { disguise::signal(number, handler, false) }
+}
+
+/// What strict ISO C calls for `signal`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __sysv_signal(number: i32, handler: usize) -> usize {
+    // SAFETY: the caller keeps C's rules.
+    unsafe { disguise::signal(number, handler, true) }
 }
 
 /// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.

@@ -9,6 +9,7 @@
 mod activity;
 mod attempt;
 mod cpp;
+pub mod disguise;
 #[cfg(target_arch = "x86_64")]
 mod finish;
 /// Elsewhere a call's return address has no fixed place.

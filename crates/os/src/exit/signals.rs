@@ -9,6 +9,7 @@ use std::{mem, ptr, thread};
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
 use super::activity::Activity;
+use super::disguise::__sigaction;
 use super::objects::Listing;
 use super::patience::Patience;
 use super::{ENDING_THREAD, STATUS, attempt, output, stack};
@@ -24,7 +25,7 @@ pub const HALT: c_int = crate::quarantine::SIGNAL;
 const TIMER_MARK: usize = 0x5348_4f41;
 
 /// The actions that `catch` has replaced.
-static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
+pub(super) static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 /// The signal that the ending thread has passed on to gfortran's handler, and the timer that limits that.
 static PASSED_ON: OnceLock<(c_int, Option<Timer>)> = OnceLock::new();
 
@@ -56,12 +57,12 @@ fn action_for(signal: c_int) -> libc::sigaction {
     // SAFETY: zeroes are a valid `sigaction`, and the call only fills it in.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
-        libc::sigaction(signal, ptr::null(), &mut action);
+        __sigaction(signal, ptr::null(), &mut action);
         action
     }
 }
 
-fn own_handler() -> libc::sighandler_t {
+pub(super) fn own_handler() -> libc::sighandler_t {
     // Once, since a function need not have the same address wherever it is named.
     static HANDLER: extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void) = on_signal;
     HANDLER as libc::sighandler_t
@@ -88,7 +89,7 @@ pub fn handle(signal: c_int, flags: c_int) {
         action.sa_sigaction = own_handler();
         (action.sa_flags, action.sa_mask) =
             (flags | libc::SA_RESTART | libc::SA_SIGINFO, set_of(&REQUESTS_TO_END));
-        libc::sigaction(signal, &action, ptr::null_mut());
+        __sigaction(signal, &action, ptr::null_mut());
     }
 }
 
@@ -161,7 +162,8 @@ fn put_off(signal: c_int, activity: Activity) -> bool {
 
 extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     let is_request = REQUESTS_TO_END.contains(&signal);
-    // The program has since installed a handler that calls the one before it. It would not have called the default.
+    // The program has since installed a handler that calls the one before it. It sees a request's only if it has loaded
+    // the library late, and most such programs would not have called the default.
     let is_chained = action_for(signal).sa_sigaction != own_handler();
     if is_chained && !FAULTS.contains(&signal) {
         return;
@@ -227,7 +229,7 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
     // It is delivered when this handler returns, so a backtrace or a core shows the place of the fault.
     // SAFETY: the action is the one from before, or zeroes, which are the default.
     unsafe {
-        libc::sigaction(signal, &replaced.map_or(mem::zeroed(), |&(_, action)| action), ptr::null_mut());
+        __sigaction(signal, &replaced.map_or(mem::zeroed(), |&(_, action)| action), ptr::null_mut());
         libc::raise(signal);
     }
 }

@@ -102,7 +102,12 @@ impl Server {
             "excuse" => {
                 return request.field("runs").map_or(Some(Vec::new()), Self::read_runs).map(Action::Excuse);
             }
-            "recovered" => return Self::read_runs(request.field("runs")?).map(Action::Recovered),
+            "recovered" => {
+                return request
+                    .field("runs")
+                    .map_or(Some(Vec::new()), Self::read_runs)
+                    .map(Action::Recovered);
+            }
             "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
             "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),

@@ -19,7 +19,7 @@ pub enum Status<'a> {
     Finished(&'a [usize]),
     /// `MPI_Finalize` has failed.
     Failed,
-    /// It is about to abort a job that had recovered from the loss of these processes.
+    /// It is sure to be a member, and is about to abort a job that had recovered from the loss of these processes.
     Recovered(&'a [usize]),
     /// It is ending with this status, which a wrapper may hide.
     Ending(u8),
@@ -59,6 +59,7 @@ impl StatusChannel {
             Status::Finished([]) => self.0.notify("excuse"),
             Status::Finished(processes) => self.list("excuse", processes),
             Status::Failed => self.0.notify("fail"),
+            Status::Recovered([]) => self.0.notify("recovered"),
             Status::Recovered(processes) => self.list("recovered", processes),
             Status::Ending(status) => self.0.notify(&format!("ending status={status}")),
             Status::Abort(code) => crate::Bootstrap::abort(&mut self.0, code),

@@ -30,6 +30,12 @@ pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupErro
     Ok(Some(Box::new(client)))
 }
 
+/// A session for a launcher's only task, which needs one only to join a job or be joined.
+pub fn find_for_sole_task(deadline: Instant) -> Option<Box<dyn Bootstrap>> {
+    env::var_os("PMIX_NAMESPACE")?;
+    Some(Box::new(pmix::Client::connect(deadline).ok().filter(|client| client.size() == 1)?))
+}
+
 fn find_pmix(task: ForeignTask, deadline: Instant) -> Result<Box<dyn Bootstrap>, StartupError> {
     if env::var_os("PMIX_NAMESPACE").is_none() {
         return Err(StartupError::ForeignLauncher(task));

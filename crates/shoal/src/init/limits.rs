@@ -57,3 +57,6 @@ pub const EXECUTABLE_CHUNK_BYTES: u64 = 64 << 10;
 
 /// How long a node leader waits for its neighbours' messages by RDMA. They may get the last record seconds after it does.
 pub const RDMA_CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// How long the ranks of a job that has failed get to end by themselves, before a launcher that has missed that is told.
+pub const FAILURE_GRACE: Duration = Duration::from_secs(2);

@@ -34,6 +34,7 @@ mod program;
 mod records;
 mod sample;
 pub mod settings;
+pub mod task;
 mod terms;
 mod ticket;
 mod transport;
@@ -63,6 +64,7 @@ pub use self::program::hash_executable;
 use self::records::{Record, Resident};
 use self::sample::Sample;
 use self::settings::{Join, Settings, Transport};
+use self::task::Task;
 use self::ticket::Ticket;
 pub use self::transport::{Attempt, TransportChoice};
 pub(crate) use self::udp_check::check_udp;
@@ -113,6 +115,9 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let timeout = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
     let deadline = Instant::now() + timeout;
     let mut pmi = launcher::find(deadline)?;
+    if pmi.is_none() && settings.join_directory.is_some() {
+        pmi = launcher::find_for_sole_task(deadline);
+    }
     if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
     }
@@ -221,9 +226,7 @@ fn join_under(
                 Some(ticket) => ticket.present(&record, settings, deadline)?,
                 None => modex::write(&[record], size, settings, Writer::Founder(me), &secret)?,
             };
-            if is_open {
-                hand_over(settings, &secret, &modex, &control);
-            }
+            hand_over(settings, &secret, &modex, &control, size, is_open);
             (secret, (modex, new_segment()?, control))
         }
     };
@@ -304,9 +307,8 @@ fn start_as_leader(
         }
     };
     let segment = new_segment()?;
-    if settings.handover.is_some() || settings.join_directory.is_some() || !is_whole_launch {
-        hand_over(settings, secret, &modex, &control);
-    }
+    let is_needed = settings.handover.is_some() || settings.join_directory.is_some() || !is_whole_launch;
+    hand_over(settings, secret, &modex, &control, pmi.size(), is_needed);
     leader.serve_through_barrier(
         pmi,
         &[&[modex.as_fd(), segment.as_fd()][..], &control.descriptors()].concat(),
@@ -315,11 +317,23 @@ fn start_as_leader(
 }
 
 /// Gives the node's agent to whatever will outlive its processes. If that fails, the death of them all looks like silence.
-fn hand_over(settings: &Settings, secret: &Secret, modex: &File, control: &ControlFiles) {
+/// Unless that `is_needed` by other nodes, it is done only for a launcher that might miss the crash of all its `processes`.
+fn hand_over(
+    settings: &Settings,
+    secret: &Secret,
+    modex: &File,
+    control: &ControlFiles,
+    processes: usize,
+    is_needed: bool,
+) {
+    let lever = Task::find(processes).filter(|task| task.hides_crashes).map(|task| task.lever);
+    if !is_needed && lever.is_none() {
+        return;
+    }
     let send = |socket| handover::send(socket, settings, secret, modex.as_fd(), control);
     let _ = match settings.handover {
         Some(socket) => send(socket),
-        None => node_monitor::summon(send),
+        None => node_monitor::summon(lever, send),
     };
 }
 

@@ -4,29 +4,50 @@
 //! `shoal run` does that itself. Under another launcher each node leader starts `shoal witness`, from
 //! the tree that the library is installed in. Without it a node whose ranks all crash is only silent, and
 //! counts against a quorum.
+//!
+//! Where the launcher [might miss a crash](super::task), a monitor also tells it when no rank is left to do so.
 
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::{env, fs, io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
-use shoal_os::launch::keep_from_children;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open, test_kill_process};
+use rustix::stdio::{dup2_stderr, dup2_stdout};
+use shoal_os::launch::{keep_from_children, status_of};
 use shoal_os::process::with_signals_blocked;
 
 use super::handover;
 use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
+use super::task::{Lever, stat_field};
 
 /// Starts a node monitor, with whatever `hand_over` has sent on the socket that it is given.
-pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Result<()> {
+pub(super) fn summon(
+    lever: Option<Lever>,
+    hand_over: impl FnOnce(RawFd) -> io::Result<()>,
+) -> io::Result<()> {
     let (theirs, ours) = handover::sockets()?;
     hand_over(ours.as_raw_fd())?;
+    start(theirs, lever, None)
+}
+
+/// Starts a monitor of this process alone, whose crash no other rank would notice any more.
+pub(crate) fn summon_for_the_end(lever: Lever) -> io::Result<()> {
+    start(pidfd_open(getpid(), PidfdFlags::empty())?, Some(lever), Some(format!("--process={}", getpid())))
+}
+
+fn start(input: OwnedFd, lever: Option<Lever>, option: Option<String>) -> io::Result<()> {
     let mut command = Command::new(shoal_command().ok_or(io::ErrorKind::NotFound)?);
     // A profiler or a library that is preloaded is meant for the ranks.
-    command.args(["witness", "--detach"]).env_remove("LD_PRELOAD").current_dir("/");
-    command.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null());
+    command.args(["witness", "--detach"]).args(option).env_remove("LD_PRELOAD").current_dir("/").stdin(input);
+    match lever {
+        // Neither a pipeline nor `mpirun` ends while the monitor has the rank's output open.
+        Some(lever) => command.arg("--lever").arg(lever.word()),
+        None => command.stdout(Stdio::null()).stderr(Stdio::null()),
+    };
     // It must outlive any signal that the ranks may.
     with_signals_blocked(|| command.spawn())?.wait().map(drop)
 }
@@ -52,25 +73,58 @@ pub fn detach() -> io::Result<()> {
     let descriptors = fs::read_dir("/proc/self/fd")?.flatten();
     let descriptors = descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     descriptors.filter(|&descriptor| descriptor > 2).for_each(keep_from_children);
-    Command::new(env::current_exe()?).arg("witness").spawn().map(drop)
+    Command::new(env::current_exe()?).arg("witness").args(env::args_os().skip(3)).spawn().map(drop)
 }
 
 /// Takes a node off standard input, waits until all its processes have ended, and announces that. It also
 /// announces an end that leaves only stopped processes.
-pub fn attend() -> io::Result<()> {
+pub fn attend(lever: Option<Lever>) -> io::Result<()> {
     let node = handover::receive(io::stdin(), None).ok_or(io::ErrorKind::InvalidInput)?;
     let mut announced = 0;
-    while let Some(pid) = node.living_pid() {
+    let is_job_lost = loop {
+        let Some(pid) = node.living_pid() else {
+            // To try again may take minutes, for which the launcher is not to wait.
+            node.announce_end(|_| {
+                !node.is_job_lost() && !has_outlived_slurms_task() && release_output().is_ok()
+            })?;
+            break node.is_job_lost();
+        };
         let ends = node.unattended_ends();
         if ends > announced {
             announced = ends;
             node.announce_end(|_| true)?;
         }
         if has_ended_soon(pid) && node.living_pid() == Some(pid) {
-            return Ok(()); // It has died in start-up, so there is no job.
+            break true; // It has died in start-up, so there is no job.
         }
+    };
+    if let Some(lever) = lever.filter(|_| is_job_lost) {
+        lever.pull();
     }
-    node.announce_end(|_| true)
+    Ok(())
+}
+
+/// Slurm may then give the node to another job, and not every site has it kill what is left.
+fn has_outlived_slurms_task() -> bool {
+    env::var("SLURM_TASK_PID").is_ok_and(|task| !Path::new("/proc").join(task).exists())
+}
+
+fn release_output() -> io::Result<()> {
+    let null = fs::File::create("/dev/null")?;
+    Ok(dup2_stdout(&null).and(dup2_stderr(&null))?)
+}
+
+/// Waits for this process, whose pidfd is standard input, and fails the job if a signal kills it.
+pub fn attend_the_end(process: i32, lever: Lever) -> io::Result<()> {
+    let handle = io::stdin();
+    retry_on_intr(|| poll(&mut [PollFd::new(&handle, PollFlags::IN)], None))?;
+    // Until its parent has collected it, only `/proc` can tell.
+    let of_zombie =
+        Pid::from_raw(process).and_then(|pid| stat_field(pid, 52)?.parse().ok()).map(ExitStatus::from_raw);
+    if status_of(handle.as_fd()).or(of_zombie).is_some_and(|status| status.signal().is_some()) {
+        lever.pull();
+    }
+    Ok(())
 }
 
 fn has_ended_soon(pid: u32) -> bool {

@@ -117,7 +117,9 @@ pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, Str
         pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
     pmi.fence()?;
-    get_secret(pmi)
+    let (secret, terms) = get_secret(pmi)?;
+    pmi.tag_keys(&BASE64.encode(&secret.mac("keys", &[])[..6]), SECRET_KEY);
+    Ok((secret, terms))
 }
 
 /// What [`share_secret`] has shared.

@@ -26,8 +26,9 @@ use super::limits::{
 };
 use super::membership::Standing;
 use super::{Runtime, report};
-use crate::init::holder;
 use crate::init::settings::{Join, Settings};
+use crate::init::task::Task;
+use crate::init::{holder, node_monitor};
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -53,6 +54,7 @@ struct Member {
     launcher: Launcher,
     /// The way to the launcher of Shoal's that gives the job its status, if one does. That may be in front of Slurm.
     status_channel: Option<Mutex<StatusChannel>>,
+    task: Option<Task>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +101,7 @@ pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, proc
         processes,
         launcher,
         status_channel,
+        task: Task::find(processes),
     });
     tell(Status::Joined(process));
     exit::watch(on_exit, on_fatal_signal);
@@ -177,10 +180,25 @@ pub fn are_errors_fatal() -> bool {
     ARE_ERRORS_FATAL.load(Relaxed)
 }
 
+/// Comes before finalizing. From then on the other ranks may finish well though this one crashes.
+pub(crate) fn prepare_to_finalize(runtime: &Runtime) {
+    if let Some(task) = MEMBER.get().and_then(|member| member.task).filter(|task| task.hides_crashes)
+        && speaks_for_the_job(runtime)
+    {
+        // A program that uses the Rust API has no installed tree to start it from.
+        let _ = node_monitor::summon_for_the_end(task.lever);
+    }
+}
+
+/// A process that was left out does not, and nor does an idle spare.
+fn speaks_for_the_job(runtime: &Runtime) -> bool {
+    runtime.with(|engine| !engine.is_evicted() && engine.world().is_some())
+}
+
 /// Tells the launcher what finalizing has shown, which the ranks' statuses do not: that the job has failed, or which processes it has
-/// finished without. A process that was left out cannot speak for the job, and nor can an idle spare.
+/// finished without.
 pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
-    if runtime.with(|engine| engine.is_evicted() || engine.world().is_none()) {
+    if !speaks_for_the_job(runtime) {
         return;
     }
     if !has_succeeded {
@@ -238,6 +256,11 @@ pub fn leave(status: i32) -> ! {
     wait_until_read();
     if HAS_FOREIGN_LAUNCHER.load(Relaxed) {
         thread::sleep(RELAY_TIME);
+    }
+    if let Some(wrapper) =
+        MEMBER.get().and_then(Member::wrapper).filter(|_| MUST_EXIT_WITH_FAILURE.load(Relaxed))
+    {
+        wrapper.lever.pull();
     }
     exit_now(status)
 }
@@ -299,9 +322,11 @@ fn on_exit(status: u8) {
     if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
         leave(0);
     }
-    if let Some(member) = MEMBER.get().filter(|_| status == 0 && MUST_EXIT_WITH_FAILURE.load(Relaxed)) {
+    if let Some(member) = MEMBER.get().filter(|_| MUST_EXIT_WITH_FAILURE.load(Relaxed))
+        && (status == 0 || member.wrapper().is_some())
+    {
         report(&format!("MPI_Finalize failed for {}, so the job has failed", member.name));
-        leave(SURVIVOR_STATUS);
+        leave(i32::from(status).max(SURVIVOR_STATUS));
     }
 }
 
@@ -359,6 +384,11 @@ fn standing(runtime: &Runtime) -> Option<Standing> {
 }
 
 impl Member {
+    /// What might hide even this process's exit status.
+    fn wrapper(&self) -> Option<&Task> {
+        self.task.as_ref().filter(|task| task.is_wrapper)
+    }
+
     /// Takes the connection to the launcher. `None` also if start-up is still talking to the launcher.
     fn take_pmi(&self) -> Option<Box<dyn Bootstrap>> {
         self.runtime.upgrade()?.launcher.try_lock().ok()?.take()

@@ -304,6 +304,7 @@ impl Job {
         &self,
         conclude: impl FnOnce(Result<()>) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
+        crate::progress::ending::prepare_to_finalize(&self.runtime);
         let result =
             self.runtime.finalizing().lock_engine().carry_out(CallKind::Finalize, RealEngine::finalize);
         let result = conclude(result.map(drop));

@@ -190,6 +190,15 @@ impl NodeControl {
         Ok(())
     }
 
+    /// Whether the node's agent, which nobody may be driving, [has seen the job die](shoal_engine::Agent::is_job_lost).
+    pub fn is_job_lost(&self) -> bool {
+        let mut buffers = HolderBuffers::default();
+        Driver::take_over(self, None, &mut buffers)
+            .ok()
+            .flatten()
+            .is_some_and(|driver| driver.agent.is_job_lost())
+    }
+
     /// How many of the node's processes have ended, if all the others have stopped and so nobody drives the agent.
     pub fn unattended_ends(&self) -> usize {
         let block = &self.files.block;

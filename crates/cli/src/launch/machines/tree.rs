@@ -43,6 +43,8 @@ pub enum Note {
     Pong,
     /// Flooded: the job is over, with this status, and this reason unless a program has given its own.
     End(u8, Option<String>),
+    /// Flooded: a rank that was sure to be a member has aborted the job, with this status.
+    Aborted(u8),
 }
 
 /// What came over a link: a note, or else its end.

@@ -29,7 +29,7 @@ pub struct Session {
     /// The status with which an earlier one has failed.
     earlier_failure: Option<u8>,
     /// What it has listed for the abort that is to follow.
-    recovered: Vec<Range<Process>>,
+    recovered: Option<Vec<Range<Process>>>,
     /// Which of the job's programs the rank runs.
     program: usize,
 }
@@ -56,7 +56,7 @@ impl Session {
             outermost: None,
             wrapped: None,
             earlier_failure: None,
-            recovered: Vec::new(),
+            recovered: None,
             program,
         })
     }
@@ -143,14 +143,14 @@ impl Session {
                 }
                 Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
-                Action::Recovered(processes) => self.recovered.extend(processes),
+                Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {
                     if let Some(wrapped) = &mut self.wrapped {
                         wrapped.last_word = Some(status);
                     }
                 }
                 Action::Abort(code) => {
-                    let recovered = std::mem::take(&mut self.recovered);
+                    let recovered = self.recovered.take();
                     requests.push(Request::Note(Statement::Aborted { code, recovered }));
                 }
                 Action::Unknown(line) => {

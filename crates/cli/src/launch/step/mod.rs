@@ -191,7 +191,8 @@ impl Step {
             }
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {
-                self.verdict.get_or_insert_with(|| ledger.status_of_abort(code, &recovered));
+                self.verdict
+                    .get_or_insert_with(|| ledger.status_of_abort(code, &recovered.unwrap_or_default()));
                 self.abort_grace.get_or_insert(SAVING_GRACE);
             }
             Record::Lingers => _ = self.lingering.insert(rank),
