@@ -390,6 +390,10 @@ impl SharedMemory for RealFabric {
         At(counters, offset): At<Region>,
         claim: StagingClaim,
     ) -> io::Result<Option<Staging<Region>>> {
+        let node_memory = self.node.node_memory();
+        let mut ended = (0..node_memory.locals()).filter(|&local| self.heartbeat.has_ended(local));
+        node_memory
+            .free_orphans(|| ended.all(|local| self.node.sibling(local).is_some_and(|it| it.is_gone())));
         self.staging_pool.lease(counters.slice(offset, size_of::<u64>()), claim).map(Some)
     }
 
@@ -581,10 +585,6 @@ impl Transport<Region> for RealFabric {
 
     fn is_stuck(&self, peer: Process) -> bool {
         self.network.is_stuck(peer)
-    }
-
-    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.network.is_unacknowledged(peer, picks)
     }
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
