@@ -22,6 +22,17 @@ fn only_ranks_with_the_same_slurm_node_name_share_memory() {
     assert_eq!(case("nodes 1").run_under_slurm(&srun("cyclic")).assert_passed(), 12);
 }
 
+/// Hydra hands the batch script's variables on to every host. In the cluster's namespace no daemon is among its ancestors.
+#[test]
+fn a_node_name_that_is_only_inherited_is_not_used() {
+    let hydra = shoal_tests::built("mpich/bin/mpiexec.hydra", "make hydra");
+    let run = case("nodes 0").run_under_slurm(&format!(
+        "env SLURM_NNODES=1 SLURMD_NODENAME=n0 {} -launcher fork -n 2",
+        hydra.display()
+    ));
+    assert!(run.stderr.contains("n0 is called controller"), "{run}");
+}
+
 #[test]
 fn block_and_cyclic_distributions_give_the_bits_of_shoal_run() {
     let tidal = Program::build("examples/tidal").job("--steps 600 --transpose-every 150").layout("1x12");

@@ -236,3 +236,9 @@ fn a_timeout_ends_only_a_job_that_reaches_it() {
     run(&mut mpiexec("-timeout 1 -n 2 sleep 1000", "")).assert_one_line(110, "--timeout");
     assert_eq!(run(&mut mpiexec("--timeout 1h -n 2 true", "")).status, 0);
 }
+
+#[test]
+fn mpiexec_reads_the_settings_that_it_gives_all_ranks() {
+    run(&mut mpiexec("-genv SHOAL_TIMEOUTS perhaps -n 2 SCRIPT", "true"))
+        .assert_one_line(2, "SHOAL_TIMEOUTS");
+}

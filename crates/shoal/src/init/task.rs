@@ -63,6 +63,8 @@ impl Lever {
         thread::sleep(FAILURE_GRACE);
         if birth(self.process) == Some(self.birth) {
             let _ = kill_process(self.process, self.signal);
+            // `mpirun` still gives 0 if the job's output ends before it has acted on the signal.
+            thread::sleep(FAILURE_GRACE);
         }
     }
 
