@@ -136,10 +136,11 @@ fn a_rank_that_misses_a_decided_shrink_gets_it_by_the_same_call_or_leaves_the_jo
             let mut setup = Setup::new(&Layout::block(&[1, 1]), 0);
             setup.hardware.latency = Duration::from_millis(4);
             let mut simulation = Simulation::new(&setup, program);
-            for (at, is_cut) in [(1, true), (16, false), (90, false)] {
+            for (at, is_cut) in [(1, true), (16, false)] {
                 while simulation.step(at * SECOND) {}
                 simulation.set_cut(0, 1, is_cut);
             }
+            while simulation.step(90 * SECOND) {}
         }
         assert!(misses.get() > 0, "no cut came between the ranks' results");
     }
