@@ -11,6 +11,7 @@ use crate::agent::control::Phase;
 use crate::comm::Comm;
 use crate::comm::active::ActiveComms;
 use crate::comm::create::failed::{FailedCreate, NewComms};
+use crate::comm::create::generations::Generations;
 use crate::comm::create::{Continuation, PendingCreate};
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Overflow, Spares, Unclaimed};
@@ -47,6 +48,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) pending_creates: VecDeque<PendingCreate>,
     /// The latest creations that failed here.
     pub(crate) failed_creates: VecDeque<FailedCreate>,
+    pub(crate) generations: Generations,
     pub(crate) new_comms: NewComms,
     /// The calls that were [missed](crate::missed) on communicators that are being made, in order, each with the
     /// request that makes its communicator.
@@ -71,10 +73,10 @@ pub struct Engine<F: Fabric> {
     pub(crate) excluded: Option<Cause>,
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
-    /// Whether `finalize` is still waiting for freed receives.
+    /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     pub(crate) is_draining: bool,
-    /// Until when `finalize` waits for messages that an outage has held up.
-    pub(crate) delivery_deadline: Option<Duration>,
+    /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
+    pub(crate) unreceived: Option<crate::NearMiss>,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
     has_worked: bool,
@@ -110,6 +112,7 @@ impl<F: Fabric> Engine<F> {
             world: None,
             pending_creates: world.is_none().then_some(PendingCreate::Welcome).into_iter().collect(),
             failed_creates: VecDeque::new(),
+            generations: Generations::default(),
             new_comms: NewComms::default(),
             early_calls: Vec::new(),
             names: 0,
@@ -127,7 +130,7 @@ impl<F: Fabric> Engine<F> {
             excluded: None,
             finalizing: None,
             is_draining: false,
-            delivery_deadline: None,
+            unreceived: None,
             views: 0,
             has_worked: false,
             has_news: false,
@@ -457,6 +460,15 @@ impl<F: Fabric> Engine<F> {
     /// Completes those of `requests` that are sends on `comm`, by copying their data. The messages still arrive.
     pub fn buffer_sends(&mut self, comm: CommId, requests: &[Request]) {
         self.with_comm(comm, |comm, worker| comm.outgoing.disown(worker, requests));
+    }
+
+    /// The same for the last request that was made, if that is a standard send.
+    pub fn buffer_last_send(&mut self, comm: CommId) {
+        let Some(serial) = self.requests_made().checked_sub(1) else { return };
+        self.with_comm(comm, |comm, worker| {
+            let send = comm.outgoing.standard_send(serial);
+            comm.outgoing.disown(worker, send.as_slice());
+        });
     }
 
     /// Opens a generalized request, which stands for the caller's own work, and ends when it is

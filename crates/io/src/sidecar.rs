@@ -13,7 +13,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
 use rustix::fs::{AtFlags, OFlags};
@@ -23,7 +23,7 @@ use zerocopy::IntoBytes;
 
 use crate::disk::{Disk, identity};
 use crate::error::{Error, Result, fail};
-use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES};
+use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES, SURVIVORS_LOCK_TIMEOUT};
 
 const CALL: &str = "locking a file";
 
@@ -107,14 +107,27 @@ impl Sidecar {
     }
 
     pub fn lock(&self, comm: &Comm, disk: &Disk) -> Result<Locked> {
+        comm.check_members(CALL)?;
+        self.lock_despite_failures(comm, disk)
+    }
+
+    /// Succeeds after a member has failed, too, if the lock is free and unmarked. No write is then half done.
+    pub fn lock_despite_failures(&self, comm: &Comm, disk: &Disk) -> Result<Locked> {
+        let start = Instant::now();
         let file = above_standard(|| self.open(disk)).map_err(|cause| self.error(&cause))?;
         let [mut pause, longest_pause] = LOCK_PAUSES;
         let mut abandoned_since = None;
+        let patience = if comm.check_members(CALL).is_ok() { Duration::ZERO } else { SURVIVORS_LOCK_TIMEOUT };
         loop {
-            comm.check_members(CALL)?;
             match file.try_lock() {
-                Ok(()) if mark_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
-                    return Ok(Locked(file));
+                Ok(()) if is_unmarked_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
+                    // Even a write that fails changes the date, so the mark must then be voided again.
+                    let locked = Locked(file);
+                    return locked
+                        .0
+                        .write_all_at(&[1], MARK_OFFSET)
+                        .map(|()| locked)
+                        .map_err(|cause| self.error(&cause));
                 }
                 Ok(())
                     if abandoned_since.get_or_insert_with(Instant::now).elapsed()
@@ -125,7 +138,10 @@ impl Sidecar {
                 Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(pause),
                 Err(TryLockError::Error(cause)) => return Err(self.error(&cause)),
             }
-            comm.check_none_silent(CALL)?;
+            if start.elapsed() >= patience {
+                comm.check_none_silent(CALL)?;
+                comm.check_members(CALL)?;
+            }
             pause = longest_pause.min(2 * pause);
         }
     }
@@ -152,17 +168,23 @@ impl Sidecar {
         }
     }
 
+    /// For a close that has failed. A rank that has yet to enter it would make a new one, and start the pointer again.
+    pub fn remove_after_finalizing(&self) {
+        let path = self.folder.join(&self.name);
+        shoal::raw::after_finalizing(Box::new(move || drop(fs::remove_file(path))));
+    }
+
     fn error(&self, cause: &io::Error) -> Error {
         let path = self.folder.join(&self.name);
         Error::of_system(cause, "keep the shared file pointer or the lock of atomic mode in", &path)
     }
 }
 
-/// Marks a file that has just been locked, and returns true. If it is marked already, unlocks it instead.
-fn mark_or_unlock(file: &fs::File) -> io::Result<bool> {
+/// Whether a file that has just been locked is unmarked. If not, it is unlocked.
+fn is_unmarked_or_unlock(file: &fs::File) -> io::Result<bool> {
     let mut mark = [0];
     if file.read_at(&mut mark, MARK_OFFSET)? == 1 && mark == [1] && file.metadata()?.modified()? != VOID {
         return file.unlock().map(|()| false);
     }
-    file.write_all_at(&[1], MARK_OFFSET).map(|()| true)
+    Ok(true)
 }

@@ -124,6 +124,7 @@ impl<F: Fabric> Comm<F> {
         if let Some(key) = self.incoming.choose(pattern) {
             self.incoming.receive_unexpected(worker, &mut self.peer_table, key, (request, pattern), buffer);
         } else if let Some(failure) = self.obstacle(pattern.source) {
+            self.note_given_up(worker, pattern.source, failure);
             worker
                 .requests
                 .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
@@ -143,6 +144,7 @@ impl<F: Fabric> Comm<F> {
         let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
         if !self.incoming.receive_claimed(worker, &mut self.peer_table, request, claim, buffer) {
             let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
+            self.note_given_up(worker, pattern.source, failure);
             worker
                 .requests
                 .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
@@ -184,6 +186,7 @@ impl<F: Fabric> Comm<F> {
         let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);
         failure.map_or(Ok(None), |failure| {
+            self.note_given_up(worker, pattern.source, failure);
             Err(self.peer_table.message_error(worker, failure, &pattern.describe()))
         })
     }
@@ -236,7 +239,8 @@ impl<F: Fabric> Comm<F> {
 
     /// The receives that have no match, and the sends that have had no CTS.
     pub fn unmatched(&self) -> impl Iterator<Item = (Request, Counterpart)> {
-        let receives = self.incoming.unmatched().map(|(request, from)| (request, Counterpart::Sender(from)));
+        let receives = self.incoming.unmatched().filter(|&(request, _)| !self.awaits_server(request));
+        let receives = receives.map(|(request, from)| (request, Counterpart::Sender(from)));
         receives.chain(self.outgoing.uncleared().map(|(request, to)| (request, Counterpart::Receiver(to))))
     }
 
@@ -289,6 +293,9 @@ impl<F: Fabric> Comm<F> {
     ) -> Option<Option<Rank>> {
         match self.outgoing.receiver_of(&worker.requests, request) {
             Some(to) => among(to).then_some(Some(to)),
+            None if self.awaits_server(request) => {
+                self.incoming.pattern_of(request)?.source.filter(|&target| among(target)).map(Some)
+            }
             None => self.incoming.pattern_of(request).map(|pattern| pattern.source),
         }
     }
