@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, LULL, QUIET, RISING, SHORT_PAUSE,
-    SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
+    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, LULL, QUIET, RETRACTION, RISING,
+    SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH,
+    WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals, admission};
@@ -61,6 +62,8 @@ pub struct FailureDetector {
     pub answered_ping_at: Duration,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
+    /// Whether the node's heartbeats are to say that they are [void](Status::is_void).
+    is_retracting: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ struct Heard {
     uncounted_ms: u64,
     /// Age that was left out at first, and counts now that the node has had time to be heard.
     made_up_ms: u64,
+    /// The latest gap between its heartbeats that may have been a suspension.
+    gap_ms: Option<(u64, u64)>,
     /// The heartbeat arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
     work: Work,
@@ -162,6 +167,7 @@ impl FailureDetector {
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             gateway: None,
+            is_retracting: false,
         }
     }
 
@@ -298,7 +304,7 @@ impl FailureDetector {
         }
         status.recruits = self.failure_log.recruited.within(job.own()).len();
         status.gateway = self.gateway;
-        status.is_watched = is_watched;
+        (status.is_watched, status.is_void) = (is_watched, self.is_retracting);
         self.status.update(status, job.own().len());
         own.status = (!self.status.is_empty()).then(|| self.status.clone().into());
         own.version = own.status.as_ref().map_or(0, |status| status.version);
@@ -367,6 +373,17 @@ impl FailureDetector {
             let due_ms = heard.uncounted_ms.min(arrears_ms);
             (heard.uncounted_ms, heard.made_up_ms) = (heard.uncounted_ms - due_ms, heard.made_up_ms + due_ms);
         }
+    }
+
+    /// Takes whether the node is [cut off](super::Agent::set_cut_off). It needs up to a second to find that out after a
+    /// suspension, and its heartbeats meanwhile would put off the others' errors by the whole pause.
+    pub fn note_reach(&mut self, is_cut_off: bool, clock: Duration) {
+        self.is_retracting = is_cut_off && self.woke_at.is_some_and(|then| clock < then + RETRACTION);
+    }
+
+    /// Whether this node's latest heartbeat takes back earlier ones.
+    pub fn has_retracted(&self) -> bool {
+        self.status.is_void
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {
@@ -489,6 +506,9 @@ impl FailureDetector {
             // A heartbeat that was made before the suspension still has that to answer for.
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
+            if at_ms >= heard.at_ms + millis(LONGEST_GAP) && heard.recent_gap_start(at_ms).is_none() {
+                heard.gap_ms = Some((heard.at_ms, at_ms));
+            }
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) = ((heartbeat.mark >> 2) as u32, heartbeat.work());
@@ -731,6 +751,15 @@ impl Heard {
         if self.status.as_ref().map_or(self.version == 0, |status| status.holds_for(self.version)) {
             self.confirmed = self.counter;
         }
+        if self.status.as_ref().is_some_and(|status| status.is_void && status.version == self.version) {
+            self.at_ms = self.recent_gap_start(self.at_ms).unwrap_or(self.at_ms);
+        }
+    }
+
+    /// When the latest gap began, if a heartbeat of this time can take back its end.
+    fn recent_gap_start(&self, at_ms: u64) -> Option<u64> {
+        let (start_ms, end_ms) = self.gap_ms?;
+        (at_ms < end_ms + millis(RETRACTION + SHORTEST_PAUSE)).then_some(start_ms)
     }
 }
 

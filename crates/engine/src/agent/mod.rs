@@ -322,6 +322,7 @@ impl Agent {
             stall_queries.note_new_reports();
         }
         if is_tick {
+            context.detector.note_reach(self.is_cut_off, *clock);
             context.detector.beat(job, (now, *clock), vitals, reports);
         }
         let mut pings = Vec::new();
@@ -336,7 +337,9 @@ impl Agent {
                         }
                         stall_queries.hear(&context, &news);
                     }
-                    Some((author, Body::Ping(ping))) if self.is_cut_off => {
+                    Some((author, Body::Ping(ping)))
+                        if self.is_cut_off && !context.detector.has_retracted() =>
+                    {
                         pings.push((author.node, ping.for_news_only()))
                     }
                     Some((author, Body::Pong(pong))) if self.is_cut_off => {

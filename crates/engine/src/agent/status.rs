@@ -32,6 +32,8 @@ pub struct Status {
     pub recruits: usize,
     /// See [`FailureDetector::gateway`](super::failure_detector::FailureDetector::gateway).
     pub gateway: Option<Node>,
+    /// The node has found itself cut off just after a pause, so its heartbeats since then end no silence.
+    pub is_void: bool,
 }
 
 impl Status {
@@ -50,7 +52,11 @@ impl Status {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.quiet.is_empty() && self.finalizing.is_empty() && self.recruits == 0 && self.gateway.is_none()
+        self.quiet.is_empty()
+            && self.finalizing.is_empty()
+            && self.recruits == 0
+            && self.gateway.is_none()
+            && !self.is_void
     }
 
     /// Becomes `fresh`, under a new version, unless it still says the same. `locals` is the node's number of processes.
@@ -67,7 +73,7 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
-            && self.is_watched == fresh.is_watched;
+            && (self.is_watched, self.is_void) == (fresh.is_watched, fresh.is_void);
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {

@@ -219,6 +219,25 @@ fn a_rank_that_wakes_does_not_decide_an_agree_again() {
     }
 }
 
+#[test]
+fn a_pause_does_not_put_off_the_error_for_a_node_that_loses_large_packets() {
+    all_pass(5_500_610_122_565, 1);
+}
+
+#[test]
+fn a_node_with_one_good_link_or_back_late_from_a_short_outage_is_kept() {
+    for seed in [5_500_610_077_168, 5_500_610_279_070, 9_000_610_113_390, 9_000_730_048_391] {
+        all_pass(seed, 1);
+    }
+}
+
+#[test]
+fn a_withdrawal_may_give_one_rack_a_majority_and_a_killed_node_spreads_no_revocation() {
+    for seed in [9_000_610_227_791, 9_000_820_079_490, 1_000_730_040_253] {
+        all_pass(seed, 1);
+    }
+}
+
 /// By their own clocks, the others enter just after the waiting rank has left.
 #[test]
 fn finalizing_may_wait_for_the_last_rank() {

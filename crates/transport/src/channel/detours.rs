@@ -287,16 +287,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
         (0..directory.nodes().len()).map(|node| directory.residents(node).any(is_living)).collect()
     }
 
-    /// Any process of `node` that has not failed.
-    fn pick_resident(&mut self, node: usize) -> Option<Process> {
+    /// A process of `node` that has not failed. They take turns by `number`.
+    fn pick_resident(&self, node: usize, number: usize) -> Option<Process> {
         let residents: Vec<_> =
             self.cx.directory.residents(node).filter(|&it| !self.forgotten.get(it)).collect();
-        residents.get(self.roll(residents.len())).copied()
+        Some(residents[number.checked_rem(residents.len())?])
     }
 
     fn attempt_path(&mut self, route: Route, path: Path) {
         let listener = match path {
-            Path::Relay { node, .. } => self.pick_resident(node.into()),
+            Path::Relay { node, .. } => {
+                let residents = self.cx.directory.residents(node.into()).len();
+                let number = self.roll(residents);
+                self.pick_resident(node.into(), number)
+            }
             Path::Direct | Path::Rail(_) => Some(route.peer),
         };
         if let Some(listener) = listener {
@@ -499,9 +503,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.review_mtu();
         let (nodes, mut has_begun) = (self.nodes_to_check(), false);
+        // One bad process there must not fail check after check.
+        let turn = self.cx.directory.node_of(self.cx.me) + self.cx.reach().open_checks();
         for node in nodes {
             let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
-            if let Some(listener) = self.pick_resident(node)
+            if let Some(listener) = self.pick_resident(node, turn)
                 && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
             {
                 self.attempt(listener, None, path);

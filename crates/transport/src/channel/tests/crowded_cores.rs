@@ -346,6 +346,9 @@ fn peers_that_are_only_slow_begin_no_search() {
             assert!(job.members.iter().all(|it| it.channels.detours.streams() == 0), "seed {seed}");
             job.in_flight == 0
         };
+        job.run_for(ms(1));
+        job.members[3].mode = Mode::Stopped;
+        job.run_until(ms(20_000), is_done);
         assert!(run_in_turns(&mut job, ms(3000), 10 * MINUTE, is_done), "seed {seed}");
     }
 }
