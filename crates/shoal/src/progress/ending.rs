@@ -110,15 +110,15 @@ fn tell(status: Status) -> bool {
     channel.map(|mut channel| channel.tell(status)).is_some()
 }
 
-/// Once a process has finalized, only its status shows that it fails, and a wrapper may hide that.
-fn tell_of_late_failure(status: u8) {
-    if status != 0 && HAS_FINALIZED.load(Relaxed) {
+/// Once a process has finalized, only its status shows whether it fails, and a wrapper may hide that.
+fn tell_of_ending(status: u8) {
+    if HAS_FINALIZED.load(Relaxed) {
         tell(Status::Ending(status));
     }
 }
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
-    tell_of_late_failure(128 + signal as u8);
+    tell_of_ending(128 + signal as u8);
     if is_request { await_slower_ranks() } else { name_line("crashed") }
 }
 
@@ -254,9 +254,7 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     exit::save_output();
     wait_until_read();
     let Some(member) = MEMBER.get() else { exit_now(status) };
-    if member.launcher == Launcher::Slurm {
-        tell(Status::Abort(status));
-    }
+    let is_told = member.launcher == Launcher::Slurm && tell(Status::Abort(status));
     let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
     if member.processes > 1 {
         let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
@@ -265,7 +263,8 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     if let Some(mut pmi) = member.take_pmi() {
         match member.launcher {
             Launcher::Shoal => pmi.abort(status),
-            Launcher::Slurm if is_last => {
+            // Slurm would drop the output that is on its way. Shoal's launcher ends the step once it has that.
+            Launcher::Slurm if is_last && !is_told => {
                 pmi.abort(status);
                 wait_while(|| has_unread_output(&pmi));
                 // A wrapper may hide this process's status, but not Slurm's kill.
@@ -296,7 +295,7 @@ fn on_exit(status: u8) {
     if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
         exit_unfinalized(member, status);
     }
-    tell_of_late_failure(status);
+    tell_of_ending(status);
     if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
         leave(0);
     }

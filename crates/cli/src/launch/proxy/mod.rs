@@ -5,6 +5,7 @@ pub mod lines;
 mod sentinel;
 pub mod session;
 mod standby;
+mod wrapped;
 
 use std::collections::HashSet;
 use std::io::{self, Read};
@@ -17,7 +18,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::fd::OwnedFd;
 use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
 use shoal_os::launch::group_of;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::Server;
@@ -71,6 +72,10 @@ struct Proxy {
     next_poll: Option<Instant>,
     /// Whether Ctrl-Z has suspended the job.
     is_suspended: bool,
+    /// The last [`Report::Suspension`].
+    has_reported_suspension: bool,
+    /// The processes that were reading a pipe when a signal came.
+    filters: HashSet<Pid>,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
 }
@@ -90,6 +95,9 @@ pub fn keep() -> Result<()> {
     let supervisor = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
     let assignment = wire::receive(&supervisor).context("only `shoal run` can start a keeper")?;
     let orphans = family::adopt()?;
+    // A respawned process and a wrapped one take more files than the supervisor has counted.
+    let limit = *child::FILE_LIMIT;
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let mut proxy = Proxy::new(assignment, supervisor)?;
     if let Err(error) = proxy.start_all().and_then(|()| proxy.serve()) {
         proxy.report(Report::Trouble(proxy.explain(&error), exit_status(&error)));
@@ -138,6 +146,8 @@ impl Proxy {
             chunk,
             next_poll: None,
             is_suspended: false,
+            has_reported_suspension: false,
+            filters: HashSet::new(),
             lingering: None,
         })
     }
@@ -213,6 +223,7 @@ impl Proxy {
                     return Ok(());
                 }
             }
+            self.watch_suspension();
             if std::mem::replace(&mut was_behind, self.is_supervisor_behind()) != was_behind {
                 let interest = if was_behind { epoll::EventFlags::empty() } else { epoll::EventFlags::IN };
                 epoll::modify(&self.epoll, &self.pipes, PIPES, interest)?;
@@ -233,6 +244,8 @@ impl Proxy {
             Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
             Order::SignalAll(signal) => {
                 self.is_suspended = signal == SIGSTOP;
+                self.filters
+                    .extend(family::descendants().iter().filter(|it| it.is_filter()).map(|it| it.pid));
                 self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
@@ -302,6 +315,17 @@ impl Proxy {
 
     fn poll_within(&mut self, time: Duration) {
         self.next_poll = self.next_poll.into_iter().chain([Instant::now() + time]).min();
+    }
+
+    fn watch_suspension(&mut self) {
+        let has_stopped_rank = self.child_ranks.iter().any(|child| child.is_reported_stopped);
+        let is_on = has_stopped_rank && self.standby.are_timeouts_suspended();
+        if std::mem::replace(&mut self.has_reported_suspension, is_on) != is_on {
+            self.report(Report::Suspension(is_on));
+        }
+        if has_stopped_rank {
+            self.poll_within(TICK);
+        }
     }
 
     fn poll_wrapped(&mut self) {
@@ -407,6 +431,9 @@ impl Proxy {
                     // Any other child is an adopted orphan.
                     if let Some(child) = self.child_ranks.iter().position(|child| child.pid == Some(pid)) {
                         self.note_change(child, status);
+                    } else if let Some(status @ 129..) = Ending::of(status).map(Ending::status) {
+                        let is_filter = self.filters.remove(&pid);
+                        self.report(Report::OrphanKilled { signal: i32::from(status) - 128, is_filter });
                     }
                 }
                 outcome => return outcome.err() != Some(Errno::CHILD),
@@ -506,11 +533,10 @@ impl Proxy {
         }
     }
 
-    fn report_output(&mut self, child: usize, stream: Stream, bytes: Vec<u8>) {
+    fn report_output(&mut self, child: usize, stream: Stream, bytes: Option<Vec<u8>>) {
+        let Some(bytes) = bytes else { return };
         self.unreceipted_bytes += bytes.len();
-        if !bytes.is_empty() {
-            self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
-        }
+        self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
         if self.unreceipted_bytes >= RECEIPT_BYTES {
             (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
             self.report(Report::WantsReceipt);
