@@ -85,17 +85,21 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Whatever goes wrong, hanging up is the answer. A peer will connect again.
     fn read_hello(&mut self, number: u64, mut pending: PendingAccept<L::Stream>) {
-        let (link, tag) = (&mut self.cx.link, number << 2 | PENDING_ACCEPT_TAG);
+        let tag = number << 2 | PENDING_ACCEPT_TAG;
         if let Some((hello, claim, exchange)) = pending.trial.as_deref_mut() {
-            match (exchange.advance(link, &mut pending.stream, tag), claim.trial) {
+            match (exchange.advance(&mut self.cx.link, &mut pending.stream, tag), claim.trial) {
                 (Ok(false), _) => return self.keep_pending(number, pending),
                 (Ok(true), Some(path)) if claim.to != self.cx.me => {
                     return self.open_tunnel(pending.stream, hello, *claim, path);
                 }
-                (Ok(true), path) => (pending.trial, pending.tried_path) = (None, path.map(Path::reversed)),
-                (Err(_), _) => return link.close(pending.stream, Ending::Abort),
+                (Ok(true), path) => {
+                    self.return_check(claim.from);
+                    (pending.trial, pending.tried_path) = (None, path.map(Path::reversed));
+                }
+                (Err(_), _) => return self.cx.link.close(pending.stream, Ending::Abort),
             }
         }
+        let link = &mut self.cx.link;
         let outcome = loop {
             match pending.hello.read(link, &mut pending.stream) {
                 Ok(hello) if pending.tried_path.is_some() && hello.is_filler() => {

@@ -521,6 +521,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.expect_tick(true);
     }
 
+    /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.
+    pub(super) fn return_check(&mut self, peer: Process) {
+        let [own, theirs] = [self.cx.me, peer].map(|process| self.cx.directory.node_of(process));
+        if self.cx.reach().open_checks() > 1
+            && !self.cx.directory.share_links(own, theirs)
+            && self.make_room_for_attempt(Want::Return)
+        {
+            self.attempt(peer, None, Path::Rail(self.cx.directory.rail(peer) as u8));
+            self.expect_tick(true);
+        }
+    }
+
     /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
     fn nodes_to_check(&mut self) -> Vec<usize> {
         let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
