@@ -6,8 +6,8 @@ Found by a model that wrote none of the code, testing waits. Case: `iprobe_betwe
 
 **Cause.** Only beats looked for silence, and they forget a probe once another request has started.
 
-**Fix.** A probe that finds nothing holds its source against the view itself.
+**Fix.** A probe that finds nothing holds its source against the view itself, [once probes have gone on](one-idle-probe-ends-a-job-for-a-pause.md).
 
 **Test.** `nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are` in [agent.rs](../../tests/suite/agent.rs).
 
-**Cost.** A single probe for a silent rank now closes the communicator, as a receive does.
+**Cost.** A program that keeps probing for an optional message now has an error when its source is silent, as one that receives has.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing waits. Case: `iprobe_of_a_
 
 **Cause.** Only beats looked for silence, and they watch four sources.
 
-**Fix.** A probe that finds nothing holds its source against the view itself.
+**Fix.** A probe that finds nothing holds its source against the view itself, [once probes have gone on](one-idle-probe-ends-a-job-for-a-pause.md).
 
 **Test.** `nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are` in [agent.rs](../../tests/suite/agent.rs).
 

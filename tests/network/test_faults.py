@@ -125,6 +125,16 @@ class Faults(JobTest):
         self.run_job(2, 2, "legs", fault)
         self.assert_finishers(range(2))
 
+    def test_a_signal_ends_a_launcher_whose_news_nobody_hears(self) -> None:
+        def fault(network: rig.Network) -> None:
+            network.power_off([1])
+            network.signal([0], signal.SIGKILL, "network-trials")
+            time.sleep(3)
+            network.signal([0], signal.SIGTERM)
+
+        self.run_job(2, 1, "legs", fault, limit_s=20)
+        self.assertIsNotNone(self.outcome.statuses[0])
+
     def test_stuck_flows_are_replaced_without_an_error(self):
         def fault(network):
             assert network.stick_flows(0), "the job has no connection"

@@ -132,6 +132,14 @@ static void first_messages_meet_a_pause(void) {
     finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
+/* Another rank is paused meanwhile, and wakes. */
+static void one_probe_is_no_wait(void) {
+    sleep(9);
+    MPI_Iprobe(MPI_ANY_SOURCE, 0, WORLD, &(int){0}, MPI_STATUS_IGNORE);
+    sleep(5);
+    MPI_Barrier(WORLD);
+}
+
 static char *slow_page;
 
 static void be_busy(int signal) {
@@ -335,7 +343,8 @@ int main(int argc, char **argv) {
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),
                           CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked),
                           CASE(most_are_killed_in_a_cut), CASE(probes_find_a_silence),
-                          CASE(a_respawned_process_relays), CASE(first_messages_meet_a_pause)};
+                          CASE(a_respawned_process_relays), CASE(first_messages_meet_a_pause),
+                          CASE(one_probe_is_no_wait)};
     if (argc > 1 && strcmp(argv[1], "udp_is_blocked") == 0)
         block_udp();
     return run_case(argc, argv, cases, LENGTH(cases));

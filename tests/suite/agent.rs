@@ -56,6 +56,12 @@ fn nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are() {
 }
 
 #[test]
+fn a_single_probe_does_not() {
+    let faults = "--fault pause:rank=1@500ms --fault resume:rank=1@11s";
+    idle(job("one_probe_is_no_wait", "3x1").options(faults)).run().assert_passed();
+}
+
+#[test]
 fn a_respawned_process_relays_between_emulated_nodes() {
     let job = job("a_respawned_process_relays", "3x1").options("--respawn --fault cut:link=0-2@4s");
     assert_eq!(idle(job).run().assert_passed(), 2);

@@ -202,6 +202,8 @@ pub(crate) const POLLED_SOURCES: usize = table(4, 1);
 /// Nonblocking probes that go on for this long are watched between calls too, until they pause for [`SEARCH_PAUSE`].
 pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
 pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
+/// Probes that are further apart than this could not have their error within 10 s in any case.
+pub(crate) const PROBE_GAP: Duration = Duration::from_millis(2600);
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// A rebuild that was slow to be decided waits for its spares only until it has taken this long, but for at least

@@ -163,8 +163,11 @@ impl<'job> Supervisor<'job> {
                 time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
             }
             self.remind();
-            if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() && !self.has_finished() {
-                self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
+            if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
+                self.proxies.order_all(&Order::StopAnnouncing);
+                if !self.has_finished() {
+                    self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
+                }
             }
             self.finish_if_over();
         }
@@ -584,6 +587,7 @@ impl<'job> Supervisor<'job> {
         if !signals::asks_to_end(signal) {
             return;
         }
+        self.proxies.order_all(&Order::StopAnnouncing);
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);
         self.deserted_for = None;

@@ -52,6 +52,8 @@ pub enum Order {
     Receipt,
     /// Kills any rank that is still there, waits for what the ranks have left running, and leaves.
     Finish(Pace),
+    /// The user wants the job over, so it is not to wait until other machines have heard of deaths here.
+    StopAnnouncing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -133,6 +133,8 @@ struct State {
     /// blames nobody.
     clock: Duration,
     ticks: u64,
+    /// The clock when a process here was last found to have ended.
+    bereaved_at: Duration,
     detector: FailureDetector,
     gossip: Gossip,
     stall_queries: StallQueries,
@@ -180,6 +182,7 @@ impl Agent {
             ran_at: None,
             clock: Duration::ZERO,
             ticks: 0,
+            bereaved_at: Duration::ZERO,
             detector: FailureDetector::new(&job),
             gossip: Gossip::default(),
             stall_queries: StallQueries::default(),
@@ -270,6 +273,11 @@ impl Agent {
         !crashed.is_empty() && !log.is_finished && log.abort.is_none()
     }
 
+    /// Whether any node has answered a ping that told of the latest deaths here.
+    pub fn was_answered_since_deaths(&self) -> bool {
+        self.state.detector.answered_ping_at >= self.state.bereaved_at
+    }
+
     /// Whether no living node is silent.
     pub fn hears_all_nodes(&self) -> bool {
         let State { detector, clock, .. } = &self.state;
@@ -319,10 +327,14 @@ impl Agent {
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
-        let State { clock, detector, gossip, stall_queries, agreements, .. } = state;
+        let State { clock, bereaved_at, detector, gossip, stall_queries, agreements, .. } = state;
         let mut context =
             Context { job, clock: *clock, reports, attendance, detector, outbox: Outbox::default() };
-        if context.record_deaths(vitals) | std::mem::take(&mut self.has_new_reports) {
+        let has_deaths = context.record_deaths(vitals);
+        if has_deaths {
+            *bereaved_at = *clock;
+        }
+        if has_deaths | std::mem::take(&mut self.has_new_reports) {
             context.record_reports();
             gossip.take_error_broadcasts(&context);
             stall_queries.note_new_reports();

@@ -180,8 +180,8 @@ impl<F: Fabric> Comm<F> {
         if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
             self.sought[0].push(pattern.source);
         }
-        if !insist && !worker.view.silent.is_empty() {
-            self.blame_silent_source(worker, pattern.source);
+        if !insist {
+            self.note_empty_probe(worker, pattern.source);
         }
         let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);

@@ -16,7 +16,10 @@ use crate::comm::peer_table::FrameCounts;
 use crate::comm::{Comm, CommState};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
-use crate::limits::{LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, STALL, WILDCARD_QUERY_DELAY, WILDCARD_TURN};
+use crate::limits::{
+    LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, PROBE_GAP, SHORTEST_SEARCH, SILENCE, STALL, WILDCARD_QUERY_DELAY,
+    WILDCARD_TURN,
+};
 use crate::range_set::RangeSet;
 use crate::worker::Worker;
 use crate::{CommId, Fabric, Group, Process};
@@ -42,6 +45,15 @@ pub(crate) struct Watch {
     pub(crate) frames: Option<u64>,
     /// The members on this node and on its neighbours among the communicator's nodes.
     nearby: OnceCell<RangeSet>,
+    empty_probes: EmptyProbes,
+}
+
+/// When nonblocking probes have found nothing.
+#[derive(Default)]
+struct EmptyProbes {
+    last_at: Option<Duration>,
+    frequent_since: Duration,
+    in_silence_since: Option<Duration>,
 }
 
 /// Keeps in `oldest` the `serial` of the oldest wait, and since when it has been the oldest.
@@ -192,10 +204,19 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// For a probe that has found nothing. Beats watch only a few sources, and only while the caller does little else.
-    #[cold]
-    pub fn blame_silent_source(&mut self, worker: &mut Worker<F>, source: Option<Rank>) {
-        if self.peer_table.id != CommId::JOB && source != Some(self.peer_table.rank) {
+    /// Fails a loop of probes for a silent source. Beats watch only a few sources, and only while the caller does little else.
+    /// One look is no wait, so probes must have been frequent for a while, or have gone on long into the silence.
+    pub fn note_empty_probe(&mut self, worker: &mut Worker<F>, source: Option<Rank>) {
+        let (now, probes) = (worker.clock, &mut self.watch.empty_probes);
+        if probes.last_at.replace(now).is_none_or(|last_at| now > last_at + PROBE_GAP) {
+            probes.frequent_since = now;
+        }
+        if worker.view.silent.is_empty() {
+            return probes.in_silence_since = None;
+        }
+        let is_waiting = now >= *probes.in_silence_since.get_or_insert(now) + SILENCE
+            || now >= probes.frequent_since + SHORTEST_SEARCH;
+        if is_waiting && self.peer_table.id != CommId::JOB && source != Some(self.peer_table.rank) {
             self.blame_the_silent(worker, source.as_slice(), source.is_none());
         }
     }

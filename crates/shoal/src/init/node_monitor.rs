@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use shoal_os::launch::keep_from_children;
 use shoal_os::process::with_signals_blocked;
+use shoal_transport::control::Unheard;
 
 use super::handover;
 use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
@@ -75,13 +76,13 @@ pub fn attend() -> io::Result<()> {
         let ends = node.unattended_ends();
         if ends > announced {
             announced = ends;
-            node.announce_end(|_| true)?;
+            node.announce_end(Unheard::is_surprising)?;
         }
         if has_ended_soon(pid) && node.living_pid() == Some(pid) {
             return Ok(()); // It has died in start-up, so there is no job.
         }
     }
-    node.announce_end(|_| true)
+    node.announce_end(Unheard::is_surprising)
 }
 
 fn has_ended_soon(pid: u32) -> bool {

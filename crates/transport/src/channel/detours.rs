@@ -362,7 +362,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
             Ok(false) => _ = self.detours.attempts.insert(number, attempt),
             Ok(true) => self.take_path(attempt),
-            Err(_e) => {
+            Err(_) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();

@@ -141,6 +141,8 @@ pub const LONGEST_SKIP: usize = 16;
 
 /// While other channels wait for a relay, a busy tunnel keeps its place for this long.
 pub const TUNNEL_TURN: Duration = ms(2000);
+/// Its turn also takes in so many copies: the relay's proof, a hello, a welcome and the first frames.
+pub const TUNNEL_ROUNDS: u32 = 4;
 
 /// A channel on a detour tries the direct path this often. The time doubles, up to so many times, whenever that path
 /// has come back.

@@ -14,7 +14,9 @@ use shoal_engine::Process;
 use shoal_os::Region;
 
 use super::handshake::{Claim, FILLER, Hello, NO_ROOM};
-use super::limits::{DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TUNNEL_TURN, TURN_BYTES};
+use super::limits::{
+    DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TUNNEL_ROUNDS, TUNNEL_TURN, TURN_BYTES,
+};
 use super::path::Path;
 use super::trial::{Trial, write_all};
 use super::watchdog::Flow;
@@ -46,6 +48,8 @@ struct Tunnel<S> {
     /// How long it has copied nothing.
     idle: Duration,
     age: Duration,
+    /// How often it has been served since its trial passed.
+    rounds: u32,
 }
 
 struct Leg<S> {
@@ -94,6 +98,12 @@ impl<S> Leg<S> {
 }
 
 impl<S> Tunnel<S> {
+    /// Time alone does not tell, since a busy relay takes seconds to pass a handshake.
+    fn has_had_its_turn(&self) -> bool {
+        self.idle >= TUNNEL_TURN
+            || self.rounds >= TUNNEL_ROUNDS && (!self.idle.is_zero() || self.age >= TUNNEL_TURN)
+    }
+
     fn advance<L: Link<Stream = S>, C: Clock>(
         &mut self,
         cx: &mut Context<L, C>,
@@ -112,7 +122,7 @@ impl<S> Tunnel<S> {
                 _ => Err(ErrorKind::ConnectionAborted.into()),
             };
         }
-        (self.trial, self.idle) = (None, Duration::ZERO);
+        (self.trial, self.idle, self.rounds) = (None, Duration::ZERO, self.rounds.saturating_add(1));
         first.copy_from(&mut second.stream, &mut cx.link, buffer)?;
         second.copy_from(&mut first.stream, &mut cx.link, buffer)?;
         let waits = [!first.unsent.is_empty(), !second.unsent.is_empty()];
@@ -151,8 +161,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let is_full =
             |this: &Self| this.tunnels.streams() + 2 > this.caps.tunnel_streams() || this.spare_files() < 2;
         if is_full(self)
-            && let Some((&number, tunnel)) = self.tunnels.open.iter().max_by_key(|(_, it)| (it.idle, it.age))
-            && (!tunnel.idle.is_zero() || tunnel.age >= TUNNEL_TURN)
+            && let over = self.tunnels.open.iter().filter(|(_, it)| it.has_had_its_turn())
+            && let Some((&number, _)) = over.max_by_key(|(_, it)| (it.idle, it.age))
         {
             self.close_tunnel(number, Ending::Abort);
         }
@@ -167,9 +177,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let proof = hello.proof(&self.cx.secret).to_vec();
         let legs = [Leg::new(stream, from, proof), Leg::new(onward, to, Vec::new())];
         let number = self.detours.next_number();
-        self.tunnels
-            .open
-            .insert(number, Tunnel { legs, trial: Some(trial), idle: Duration::ZERO, age: Duration::ZERO });
+        self.tunnels.open.insert(
+            number,
+            Tunnel { legs, trial: Some(trial), idle: Duration::ZERO, age: Duration::ZERO, rounds: 0 },
+        );
         self.advance_tunnel(number);
         self.expect_tick(true);
     }

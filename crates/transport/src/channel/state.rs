@@ -461,6 +461,21 @@ impl<S> Channel<S> {
         }
     }
 
+    /// The first of `connects` that has opened. Those before it that have failed are closed.
+    fn find_open_connect(&mut self, link: &mut impl Link<Stream = S>) -> Option<usize> {
+        let mut index = 0;
+        loop {
+            match link.is_open(self.connects.get_mut(index)?) {
+                Ok(true) => return Some(index),
+                Ok(false) => index += 1,
+                Err(error) => {
+                    link.close(self.connects.remove(index), Ending::Abort);
+                    self.fail_connect(error.kind());
+                }
+            }
+        }
+    }
+
     /// The first connect to open becomes the connection, unless there is one that has come back to life.
     ///
     /// Where the link is merely full, the standby's SYN has queued behind the connection's data, whose
@@ -468,18 +483,8 @@ impl<S> Channel<S> {
     /// the old.
     #[cold]
     fn advance_connects(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        let mut index = 0;
-        let mut stream = loop {
-            let Some(stream) = self.connects.get_mut(index) else { return };
-            match cx.link.is_open(stream) {
-                Ok(true) => break self.connects.remove(index),
-                Ok(false) => index += 1,
-                Err(error) => {
-                    cx.link.close(self.connects.remove(index), Ending::Abort);
-                    self.fail_connect(error.kind());
-                }
-            }
-        };
+        let Some(index) = self.find_open_connect(&mut cx.link) else { return };
+        let mut stream = self.connects.remove(index);
         self.drop_connects(&mut cx.link);
         let ends = match cx.link.addresses(&mut stream) {
             Ok([initiator, listener]) => Ends { initiator, listener },
@@ -488,7 +493,8 @@ impl<S> Channel<S> {
                 return self.fail_connect(error.kind());
             }
         };
-        (self.watchdog.held_back, self.watchdog.was_connecting) = Default::default();
+        (self.watchdog.held_back, self.watchdog.was_connecting, self.watchdog.had_opened) =
+            Default::default();
         self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
@@ -860,8 +866,14 @@ impl<S> Channel<S> {
                 cx.node_connect_limit(self.route).note_miss();
             }
         }
-        let was_connecting = std::mem::replace(&mut self.watchdog.was_connecting, !self.connects.is_empty());
-        self.watchdog.has_lost_packets |= was_connecting && !self.connects.is_empty()
+        // A busy process can take many ticks to come to a channel, whose handshake may have been answered long ago.
+        let has_opened = self.find_open_connect(&mut cx.link).is_some();
+        if std::mem::replace(&mut self.watchdog.had_opened, has_opened) && has_opened {
+            self.serve(cx);
+        }
+        let is_connecting = !has_opened && !self.connects.is_empty();
+        self.watchdog.has_lost_packets |= std::mem::replace(&mut self.watchdog.was_connecting, is_connecting)
+            && is_connecting
             || self.connection.as_ref().is_some_and(|open| open.is_unanswered);
         let is_connect_queued = cx.traffic(self.route.peer).is_deep(now)
             && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());

@@ -228,6 +228,8 @@ pub(super) struct Watchdog {
     pub has_lost_packets: bool,
     /// Whether the last tick found a connect under way, and none has opened since.
     pub was_connecting: bool,
+    /// Whether the last tick found a connect open, and the channel has had no turn since.
+    pub had_opened: bool,
     /// How many paths the channel's search has tried, and when it tried the last.
     pub searches: usize,
     pub searched_at: Duration,

@@ -172,13 +172,12 @@ impl NodeControl {
 
     /// For the launcher, once [all have ended](Self::have_all_ended) or [some have](Self::unattended_ends): tells the other
     /// nodes so. If none has heard it, it tries again for as long as ranks may wait for a quorum, and that `is_wanted`.
-    /// That is told whether the processes had found themselves cut off before they ended.
-    pub fn announce_end(&self, is_wanted: impl Fn(bool) -> bool) -> io::Result<()> {
+    pub fn announce_end(&self, is_wanted: impl Fn(Unheard) -> bool) -> io::Result<()> {
         let (ControlFiles { block, socket, .. }, mut buffers) = (&self.files, HolderBuffers::default());
         let deadline = (block.now() + LAST_WORD_GRACE).saturating_add(self.setup.outage_deadline);
-        let Some(Unheard { was_cut_off }) = self.say_last_word(&mut buffers, None)? else { return Ok(()) };
+        let Some(unheard) = self.say_last_word(&mut buffers, None)? else { return Ok(()) };
         let is_unattended = || self.unattended_ends() > 0 || self.have_all_ended();
-        while is_unattended() && is_wanted(was_cut_off) && block.now() < deadline {
+        while is_unattended() && is_wanted(unheard) && block.now() < deadline {
             // Beside stopped processes the agent rests until it is pinged, or its clock would count against a job that is
             // merely suspended.
             let is_due =
@@ -215,16 +214,28 @@ impl NodeControl {
         let was_cut_off = !driver.agent.hears_all_nodes();
         while driver.turn()? && !driver.agent.has_told_neighbours() && driver.wait() {
             if block.now() >= deadline {
-                return Ok(driver.agent.has_deaths_to_confirm().then_some(Unheard { was_cut_off }));
+                let unheard = Unheard { was_cut_off, was_answered: driver.agent.was_answered_since_deaths() };
+                return Ok(driver.agent.has_deaths_to_confirm().then_some(unheard));
             }
         }
         Ok(None)
     }
 }
 
-/// News of deaths that no other node has acknowledged.
-struct Unheard {
-    was_cut_off: bool,
+/// News of deaths that has not reached all of the node's neighbours.
+#[derive(Clone, Copy)]
+pub struct Unheard {
+    /// Whether the processes had found other nodes silent before they ended.
+    pub was_cut_off: bool,
+    /// Whether some node has taken the news. When a whole job dies, the others leave before the last has told them.
+    pub was_answered: bool,
+}
+
+impl Unheard {
+    /// Whether a cut that nobody had noticed is the likely reason.
+    pub fn is_surprising(self) -> bool {
+        !self.was_cut_off && !self.was_answered
+    }
 }
 
 /// A descriptor that is readable from when it is rung until it is silenced.

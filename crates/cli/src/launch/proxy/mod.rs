@@ -251,6 +251,7 @@ impl Proxy {
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
             Order::Respawn(rank) => self.respawn(rank),
             Order::Receipt => self.receipts_owed -= 1,
+            Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
                     self.child_ranks.iter().any(|child| child.pid.is_some() || child.wrapped.is_some());

@@ -11,7 +11,7 @@ use std::{env, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
-use shoal::control::NodeControl;
+use shoal::control::{NodeControl, Unheard};
 use shoal::emulation::EmulatedNetwork;
 use shoal::init::handover;
 use shoal_os::process::thread_with_stack;
@@ -42,7 +42,9 @@ struct Nodes {
 enum Patience {
     #[default]
     All,
-    /// Not those of ranks that had their error for a cut, and then chose to end. The other side may be gone for good.
+    /// Those that no node at all has taken.
+    Unanswered,
+    /// Nor those of ranks that had their error for a cut, and then chose to end. The other side may be gone for good.
     Surprises,
     None,
 }
@@ -100,16 +102,22 @@ impl Standby {
     /// For a proxy that has nothing else left to do: whether it must stay, since other machines have yet to hear of deaths here.
     pub fn is_still_needed(&self) -> bool {
         let mut nodes = lock(&self.nodes);
-        if !nodes.has_crashes {
-            *lock(&nodes.patience) = Patience::Surprises;
+        if matches!(*lock(&nodes.patience), Patience::All) {
+            *lock(&nodes.patience) =
+                if nodes.has_crashes { Patience::Unanswered } else { Patience::Surprises };
         }
         nodes.announce_ended();
         !nodes.announcements.is_empty()
     }
 
+    /// From now on an announcement is made only once.
+    pub fn give_up(&self) {
+        *lock(&lock(&self.nodes).patience) = Patience::None;
+    }
+
     /// Waits until each node that has ended has said so, or has given up.
     pub fn finish(&self) {
-        *lock(&lock(&self.nodes).patience) = Patience::None;
+        self.give_up();
         for announcement in std::mem::take(&mut lock(&self.nodes).announcements) {
             let _ = announcement.join();
         }
@@ -123,9 +131,10 @@ impl Nodes {
             let (have_all_ended, ends) = (node.have_all_ended(), node.unattended_ends());
             if have_all_ended || ends > *announced {
                 let (node, patience) = (node.clone(), self.patience.clone());
-                let is_wanted = move |was_cut_off: bool| match *lock(&patience) {
+                let is_wanted = move |unheard: Unheard| match *lock(&patience) {
                     Patience::All => true,
-                    Patience::Surprises => !was_cut_off,
+                    Patience::Unanswered => !unheard.was_answered,
+                    Patience::Surprises => unheard.is_surprising(),
                     Patience::None => false,
                 };
                 *announced = ends;
