@@ -20,6 +20,7 @@ use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open, test_kill_process};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use shoal_os::launch::{keep_from_children, status_of};
 use shoal_os::process::with_signals_blocked;
+use shoal_transport::control::Unheard;
 
 use super::handover;
 use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
@@ -109,15 +110,18 @@ pub fn attend(lever: Option<Lever>) -> io::Result<()> {
     let is_job_lost = loop {
         let Some(pid) = node.living_pid() else {
             // To try again may take minutes, for which the launcher is not to wait.
-            node.announce_end(|_| {
-                !node.is_job_lost() && !has_outlived_slurms_task() && release_output().is_ok()
+            node.announce_end(|unheard| {
+                unheard.is_surprising()
+                    && !node.is_job_lost()
+                    && !has_outlived_slurms_task()
+                    && release_output().is_ok()
             })?;
             break node.is_job_lost();
         };
         let ends = node.unattended_ends();
         if ends > announced {
             announced = ends;
-            node.announce_end(|_| true)?;
+            node.announce_end(Unheard::is_surprising)?;
         }
         if has_ended_soon(pid) && node.living_pid() == Some(pid) {
             break true; // It has died in start-up, so there is no job.
