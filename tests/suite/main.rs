@@ -35,6 +35,7 @@ mod libfabric;
 mod messages;
 mod mishaps;
 mod mismatches;
+mod mixtures;
 mod model;
 mod objects;
 mod one_sided;

@@ -108,6 +108,8 @@ impl shoal_engine::Memory for Port {
         touch(from, bytes);
         0
     }
+
+    shoal_engine::plain_answers!(tidy, copy_uncached, store_fence, is_fragmented, has_sparse_runs, extend_checksum, copy_and_checksum, is_scattered, is_empty, copy_back);
 }
 
 impl SharedMemory for Port {
@@ -140,6 +142,8 @@ impl SharedMemory for Port {
         touch(to, bytes);
         bytes.is_multiple_of(2)
     }
+
+    shoal_engine::plain_answers!(map_segment, lease_staging, end_lease, is_leased, book_link, count_leading, is_waiting);
 }
 
 impl Transport<Memory> for Port {
@@ -167,6 +171,8 @@ impl Transport<Memory> for Port {
     fn has_backlog(&self) -> bool {
         false
     }
+
+    shoal_engine::plain_answers!(send_in_place, takes_zero_copy, release, post, cancel, cut_pass_short, limit_bulk, cut_burst_short, is_stuck, is_unacknowledged, note_received, check_reach);
 }
 
 impl Control for Port {
@@ -177,4 +183,6 @@ impl Control for Port {
     fn publish_report(&mut self, bytes: &[u8]) {
         self.report = Some(bytes.to_vec());
     }
+
+    shoal_engine::plain_answers!(introduce, has_other_callers);
 }

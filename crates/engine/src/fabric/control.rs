@@ -9,9 +9,7 @@ pub trait Control {
     /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
     fn publish_report(&mut self, bytes: &[u8]);
     /// Takes the [address](crate::Newcomer::address) of a node that has joined the running job. It may be told again.
-    fn introduce(&mut self, _node: shoal_plan::Node, _address: &[u8]) {}
+    fn introduce(&mut self, node: shoal_plan::Node, address: &[u8]);
     /// Whether a thread other than the caller might yet send this process a message. It may be slow.
-    fn has_other_callers(&self) -> bool {
-        false
-    }
+    fn has_other_callers(&self) -> bool;
 }

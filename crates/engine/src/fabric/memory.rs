@@ -20,7 +20,7 @@ pub trait Memory {
     /// New private memory.
     fn allocate(&mut self, bytes: usize) -> Self::Region;
     /// Gives back memory that is idle. It is slow, and called only as a flood comes and goes.
-    fn tidy(&mut self) {}
+    fn tidy(&mut self);
     /// Fills `to` from memory.
     fn read(&mut self, from: At<Self::Region>, to: &mut [u8]);
     /// Writes `from` into memory.
@@ -29,19 +29,13 @@ pub trait Memory {
     fn copy(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize);
     /// Like [`copy`](Self::copy), to memory that would leave the cache before it is read.
     /// A [`store_fence`](Self::store_fence) must follow before a signal, a send or the end of the pass.
-    fn copy_uncached(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize) {
-        self.copy(from, to, bytes);
-    }
+    fn copy_uncached(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize);
     /// Makes the uncached copies so far visible to other threads and processes.
-    fn store_fence(&mut self) {}
+    fn store_fence(&mut self);
     /// Whether the bytes lie in many short runs, which makes each pass over them dear, and a fetch very dear.
-    fn is_fragmented(&self, _memory: &Self::Region) -> bool {
-        false
-    }
+    fn is_fragmented(&self, memory: &Self::Region) -> bool;
     /// Whether the runs are also far apart, so that a fetch costs many times what packing them and two copies do.
-    fn has_sparse_runs(&self, _memory: &Self::Region) -> bool {
-        false
-    }
+    fn has_sparse_runs(&self, memory: &Self::Region) -> bool;
     /// Carries out [`Step::Combine`](shoal_plan::Step::Combine).
     fn combine(
         &mut self,
@@ -63,11 +57,7 @@ pub trait Memory {
     /// The [`wire::checksum`](crate::wire::checksum) of a range.
     fn checksum(&mut self, from: At<Self::Region>, bytes: usize) -> u32;
     /// The checksum of some bytes and then this range, given that of the former, which is 0 if there are none.
-    fn extend_checksum(&mut self, sum: u32, from: At<Self::Region>, bytes: usize) -> u32 {
-        let mut range = vec![0; bytes];
-        self.read(from, &mut range);
-        crate::wire::extend_checksum(sum, &range)
-    }
+    fn extend_checksum(&mut self, sum: u32, from: At<Self::Region>, bytes: usize) -> u32;
     /// Copies, [round the cache](Self::copy_uncached) if `is_uncached`, and [extends](Self::extend_checksum) `sum` by the
     /// bytes that were stored, whoever writes `from` meanwhile.
     fn copy_and_checksum(
@@ -76,21 +66,12 @@ pub trait Memory {
         from: At<Self::Region>,
         to: At<Self::Region>,
         bytes: usize,
-        _is_uncached: bool,
-    ) -> u32 {
-        self.copy(from, to, bytes);
-        self.extend_checksum(sum, to, bytes)
-    }
+        is_uncached: bool,
+    ) -> u32;
     /// Whether memory lies in many runs, which makes it dear to fetch from or into.
-    fn is_scattered(&self, _memory: &Self::Region) -> bool {
-        false
-    }
+    fn is_scattered(&self, memory: &Self::Region) -> bool;
     /// Whether memory is known to have no bytes.
-    fn is_empty(&self, _memory: &Self::Region) -> bool {
-        false
-    }
+    fn is_empty(&self, memory: &Self::Region) -> bool;
     /// Makes up to `bytes` of `buffer` equal to the `copy` that [`Engine::move_onto_copies`](crate::Engine::move_onto_copies) was given for it.
-    fn copy_back(&mut self, _copy: &Self::Region, _buffer: &Self::Region, _bytes: usize) {
-        unreachable!("this fabric makes no such copies")
-    }
+    fn copy_back(&mut self, copy: &Self::Region, buffer: &Self::Region, bytes: usize);
 }

@@ -2,6 +2,7 @@
 
 mod control;
 mod memory;
+mod plain;
 mod shared_memory;
 mod transport;
 

@@ -67,56 +67,44 @@ pub trait SharedMemory: Memory {
     /// Maps at least `bytes` of the segment with this handle and key, from `offset` on.
     fn map_segment(
         &mut self,
-        (segment, _key): (&Self::Region, u64),
+        segment: (&Self::Region, u64),
         offset: usize,
         bytes: usize,
-    ) -> std::io::Result<Mapped<Self::Region>> {
-        Ok(Mapped { memory: segment.clone(), offset, bytes })
-    }
+    ) -> std::io::Result<Mapped<Self::Region>>;
     /// Gives all who make a claim the same memory, until each has dropped its lease. They agree by the word at `note`, which is in
     /// the segment. None may make that claim again before then. `None` from a fabric in which the segment always serves.
     fn lease_staging(
         &mut self,
-        _note: At<Self::Region>,
-        _claim: StagingClaim,
-    ) -> std::io::Result<Option<Staging<Self::Region>>> {
-        Ok(None)
-    }
+        note: At<Self::Region>,
+        claim: StagingClaim,
+    ) -> std::io::Result<Option<Staging<Self::Region>>>;
     /// Drops a lease, and wakes whoever sleeps on this process.
-    fn end_lease(&mut self, _staging: Staging<Self::Region>) {}
+    fn end_lease(&mut self, staging: Staging<Self::Region>);
     /// Whether some process has yet to end its lease for a claim.
-    fn is_leased(&self, _claim: StagingClaim) -> bool {
-        false
-    }
+    fn is_leased(&self, claim: StagingClaim) -> bool;
     /// Writes a counter with release order, and wakes whoever sleeps on this process.
     fn signal(&mut self, at: At<Self::Region>, counter: Counter);
     /// Reads a counter with acquire order.
     fn observe(&mut self, at: At<Self::Region>) -> Counter;
     /// Books `time` more on the link that the node's processes share, and returns how far ahead that is then booked, up
     /// to `most`. A fabric that keeps no such book is never paced.
-    fn book_link(&mut self, _time: Duration, _most: Duration) -> Duration {
-        Duration::ZERO
-    }
+    fn book_link(&mut self, time: Duration, most: Duration) -> Duration;
     /// How many counters at the start of a row of `count` are `wanted`, if the fabric can tell more quickly than by
     /// [observing](Self::observe) each. If the caller `is_idle`, it may wait a fraction of a microsecond for the rest.
     fn count_leading(
         &mut self,
-        _first: At<Self::Region>,
-        _count: usize,
-        _is_idle: bool,
-        _wanted: impl Fn(Counter) -> bool,
-    ) -> usize {
-        0
-    }
+        first: At<Self::Region>,
+        count: usize,
+        is_idle: bool,
+        wanted: impl Fn(Counter) -> bool,
+    ) -> usize;
     /// Lets processes of this node read memory directly, from this position on, where the system allows that.
     /// Whether it does never changes.
     fn expose(&mut self, from: At<Self::Region>) -> Option<ExposedBuffer>;
     /// Withdraws every buffer that has been exposed so far.
     fn withdraw_exposed(&mut self);
     /// Whether a process of this node is waiting in a call, and so would answer a frame at once. It is only a hint.
-    fn is_waiting(&mut self, _process: Process) -> bool {
-        false
-    }
+    fn is_waiting(&mut self, process: Process) -> bool;
     /// Reads exposed memory. False if that failed or the buffer was withdrawn, and `to` then holds rubbish.
     fn fetch(
         &mut self,

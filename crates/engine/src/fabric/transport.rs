@@ -73,24 +73,17 @@ pub trait Transport<M> {
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<M>);
     /// Like [`send`](Self::send), but `source` has the same bytes as `payload`, and the transport may keep it in place of a copy.
     /// Returns whether it has. If so, `source` must stay as it is until [`Event::Sent`] or [`release`](Self::release).
-    fn send_in_place(&mut self, transfer: Transfer, header: &Header, payload: At<M>, _source: At<M>) -> bool {
-        self.send(transfer.peer, transfer.lane, header, payload);
-        false
-    }
+    fn send_in_place(&mut self, transfer: Transfer, header: &Header, payload: At<M>, source: At<M>) -> bool;
     /// Whether frames for `to` may be [zero-copy](Header::is_zero_copy).
-    fn takes_zero_copy(&self, _to: Process) -> bool {
-        false
-    }
+    fn takes_zero_copy(&self, to: Process) -> bool;
     /// Lets go of a send's source at once, after copying it if the frame may have to be sent again. Its event may still come.
-    fn release(&mut self, _transfer: Transfer) {}
+    fn release(&mut self, transfer: Transfer);
 
     /// Posts a receive, and returns whether the transport has taken it. If so, the next frame from that peer and lane that
     /// `header` [admits](Header::admits) comes as [`Event::Received`], with its payload at `to`. Until then, `to` holds rubbish.
-    fn post(&mut self, _transfer: Transfer, _header: &Header, _to: At<M>) -> bool {
-        false
-    }
+    fn post(&mut self, transfer: Transfer, header: &Header, to: At<M>) -> bool;
     /// Takes back a posted receive, whose buffer is never touched again. Its frame is not lost, and comes as [`Event::Frame`].
-    fn cancel(&mut self, _transfer: Transfer) {}
+    fn cancel(&mut self, transfer: Transfer);
 
     /// Drops what is queued for a failed process, and any connection to it.
     fn forget(&mut self, process: Process);
@@ -99,24 +92,20 @@ pub trait Transport<M> {
     /// The next of the events that `gather` found.
     fn next_event(&mut self) -> Option<Event<M>>;
     /// Allows frames that this pass has yet to hand out to be left for the next, if they cost nothing where they are.
-    fn cut_pass_short(&mut self) {}
+    fn cut_pass_short(&mut self);
     /// Allows the bulk lane's connections to be left for the next pass, once they have moved `bytes`.
-    fn limit_bulk(&mut self, _bytes: usize) {}
+    fn limit_bulk(&mut self, bytes: usize);
     /// Lets the fabric leave for a later pass what comes from the same sender as the last event.
-    fn cut_burst_short(&mut self) {}
+    fn cut_burst_short(&mut self);
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
     /// Whether data for `peer` has made no progress for a second or more, and so may never arrive.
-    fn is_stuck(&self, _peer: Process) -> bool {
-        false
-    }
+    fn is_stuck(&self, peer: Process) -> bool;
     /// Whether `peer` has yet to acknowledge a frame whose header `picks` accepts.
-    fn is_unacknowledged(&self, peer: Process, _picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.is_stuck(peer)
-    }
+    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool;
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
-    fn note_received(&mut self, _peer: Process, _picks: &dyn Fn(&Header) -> bool) {}
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
     /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot
     /// [falls silent](crate::Agent::set_cut_off). It is called at each beat while this process waits or is waited for.
-    fn check_reach(&mut self) {}
+    fn check_reach(&mut self);
 }

@@ -11,7 +11,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 }
 
 /// The CRC-32C of some data whose checksum is `sum`, followed by `bytes`.
-pub(crate) fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
+pub fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
     let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc32Iscsi, (!sum).into());
     digest.update(bytes);
     digest.finalize() as u32

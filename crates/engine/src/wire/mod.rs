@@ -11,8 +11,8 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub(crate) use self::coll::CollFrame;
-pub use self::crc::checksum;
-pub(crate) use self::crc::{ChecksumJoiner, extend_checksum, join_checksums};
+pub(crate) use self::crc::{ChecksumJoiner, join_checksums};
+pub use self::crc::{checksum, extend_checksum};
 pub(crate) use self::fault::FaultFrame;
 pub(crate) use self::p2p::{FromReceiver, FromSender};
 pub(crate) use self::rma::RmaFrame;

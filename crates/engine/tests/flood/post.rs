@@ -80,6 +80,19 @@ impl shoal_engine::Memory for Post {
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
 
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
+
+    shoal_engine::plain_answers!(
+        tidy,
+        copy_uncached,
+        store_fence,
+        is_fragmented,
+        has_sparse_runs,
+        extend_checksum,
+        copy_and_checksum,
+        is_scattered,
+        is_empty,
+        copy_back
+    );
 }
 
 impl SharedMemory for Post {
@@ -109,6 +122,16 @@ impl SharedMemory for Post {
     }
 
     fn withdraw_exposed(&mut self) {}
+
+    shoal_engine::plain_answers!(
+        map_segment,
+        lease_staging,
+        end_lease,
+        is_leased,
+        book_link,
+        count_leading,
+        is_waiting
+    );
 }
 
 impl Transport<Memory> for Post {
@@ -137,6 +160,21 @@ impl Transport<Memory> for Post {
     fn forget(&mut self, _: Process) {}
 
     fn gather(&mut self, _: Sources) {}
+
+    shoal_engine::plain_answers!(
+        send_in_place,
+        takes_zero_copy,
+        release,
+        post,
+        cancel,
+        cut_pass_short,
+        limit_bulk,
+        cut_burst_short,
+        is_stuck,
+        is_unacknowledged,
+        note_received,
+        check_reach
+    );
 }
 
 impl Control for Post {
@@ -145,4 +183,6 @@ impl Control for Post {
     }
 
     fn publish_report(&mut self, _: &[u8]) {}
+
+    shoal_engine::plain_answers!(introduce, has_other_callers);
 }

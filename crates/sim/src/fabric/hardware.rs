@@ -36,11 +36,60 @@ pub struct Hardware {
     pub single_copy: bool,
     /// Whether such reads fail all the same, as in a sandbox that came after start-up.
     pub refuses_reads: bool,
+    /// How the fabric answers where it has the choice.
+    pub habits: Habits,
     /// Without any, data crosses in long bursts, nothing of TCP's is lost, no queue fills, and
     /// datagrams pass every queue.
     pub weather: Option<Weather>,
     /// The nodes whose processes and link are slower than the rest, each with how many times.
     pub slow_nodes: Vec<(usize, u32)>,
+}
+
+/// Answers of a fabric that send the engine down other paths, and must not change any result.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    /// Whether a node lends staging memory to each large call.
+    pub leases_staging: bool,
+    /// How the programs' buffers lie in memory. Processes take these in turn.
+    pub textures: [Texture; 3],
+    /// Whether frames may be sent from a program's own memory.
+    pub takes_zero_copy: bool,
+    /// Whether a node keeps the book by which bulk data is paced.
+    pub books_link: bool,
+    /// Whether a row of counters can be read at once.
+    pub counts_leading: bool,
+    /// Whether frames are left for the next pass when the engine allows that.
+    pub cuts_passes: bool,
+    /// Whether the programs claim to have other threads. That rightly keeps hopeless waits from failing, so a seed does
+    /// not choose it for programs that may have such waits.
+    pub has_other_callers: bool,
+}
+
+/// What a fabric says of a buffer. Each includes the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+#[expect(missing_docs, reason = "each is the question of that name")]
+pub enum Texture {
+    #[default]
+    Dense,
+    Scattered,
+    Fragmented,
+    Sparse,
+}
+
+impl Habits {
+    fn random(rng: &mut Rng) -> Self {
+        use Texture::{Dense, Fragmented, Scattered, Sparse};
+        let textures = [(); 3].map(|()| pick(rng, [Dense, Scattered, Fragmented, Sparse]));
+        Self {
+            leases_staging: rng.bool(),
+            textures: pick(rng, [[Dense; 3], textures]),
+            takes_zero_copy: rng.bool(),
+            books_link: rng.bool(),
+            counts_leading: rng.bool(),
+            cuts_passes: rng.bool(),
+            has_other_callers: false,
+        }
+    }
 }
 
 /// A poor network, simulated packet by packet. Handshakes, data, acknowledgements and datagrams all share its queues.
@@ -71,6 +120,7 @@ impl Default for Hardware {
             tick: Duration::from_millis(20),
             single_copy: true,
             refuses_reads: false,
+            habits: Habits::default(),
             weather: None,
             slow_nodes: Vec::new(),
         }
@@ -91,6 +141,8 @@ impl Hardware {
             datagram_loss: pick(rng, [0.0, 0.01, 0.1]),
             datagram_delay: Duration::from_millis(pick(rng, [0, 1, 50])),
             single_copy: rng.bool(),
+            // From a copy, so that the habits change nothing else that a seed chooses.
+            habits: Habits::random(&mut rng.clone().fork()),
             ..Self::default()
         }
     }

@@ -6,6 +6,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 
+use super::staging::Lease;
+
 const PAGE_BYTES: usize = 1024;
 
 /// What fresh private memory holds. Zeros would let too many reads of it pass.
@@ -13,7 +15,17 @@ pub const RUBBISH: u8 = 0xa5;
 
 /// A handle to some bytes.
 #[derive(Clone)]
-pub struct Memory(Rc<RefCell<Store>>);
+pub struct Memory(Rc<RefCell<Store>>, pub(super) Owner);
+
+#[derive(Clone)]
+pub(super) enum Owner {
+    Program,
+    Library,
+    /// The handle stands for a lease, which ends with its last copy.
+    Lease {
+        _lease: Rc<Lease>,
+    },
+}
 
 enum Store {
     Dense(Vec<u8>),
@@ -28,7 +40,7 @@ enum Store {
 
 impl From<Vec<u8>> for Memory {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(Rc::new(RefCell::new(Store::Dense(bytes))))
+        Self(Rc::new(RefCell::new(Store::Dense(bytes))), Owner::Program)
     }
 }
 
@@ -39,7 +51,7 @@ impl Memory {
     }
 
     pub(super) fn sparse(size_bytes: usize) -> Self {
-        Self(Rc::new(RefCell::new(Store::Sparse { size_bytes, pages: FxHashMap::default() })))
+        Self(Rc::new(RefCell::new(Store::Sparse { size_bytes, pages: FxHashMap::default() })), Owner::Library)
     }
 
     /// Takes the bytes of a buffer back. From now on, any access through another handle panics.
@@ -47,6 +59,18 @@ impl Memory {
         match self.0.replace(Store::Withdrawn) {
             Store::Dense(bytes) => bytes,
             _ => panic!("only a buffer can be withdrawn, and only once"),
+        }
+    }
+
+    pub(super) fn owned_by(self, owner: Owner) -> Self {
+        Self(self.0, owner)
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        match &*self.0.borrow() {
+            Store::Dense(bytes) => bytes.len(),
+            Store::Sparse { size_bytes, .. } => *size_bytes,
+            Store::Withdrawn => 0,
         }
     }
 

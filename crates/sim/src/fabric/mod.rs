@@ -20,24 +20,26 @@ mod memory;
 mod network;
 mod rings;
 mod sockets;
+mod staging;
 mod tcp;
 #[cfg(test)]
 mod tests;
 mod wiretap;
 mod world;
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transfer, Transport,
+    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Staging, StagingClaim,
+    Transfer, Transport,
 };
 use shoal_os::Region;
 use shoal_plan::Lane;
-use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
+use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
 use shoal_transport::channel::{self, Arrival};
 use shoal_transport::link::Span;
 
@@ -45,9 +47,9 @@ pub(crate) use agenda::Agenda;
 pub use agents::{BUDGET_SECONDS, PacketCounts};
 use channels::Channels;
 pub(crate) use hardware::pick;
-pub use hardware::{Hardware, Weather};
+pub use hardware::{Habits, Hardware, Texture, Weather};
 pub use memory::Memory;
-use memory::RUBBISH;
+use memory::{Owner, RUBBISH};
 pub use network::Packets;
 use network::Route;
 use rings::Frame;
@@ -60,12 +62,30 @@ use crate::reference::Operator;
 /// The most frames that one `gather` takes from the rings.
 const GATHERED_FRAMES: usize = 16;
 
+/// The time until which a node's link is booked.
+#[derive(Default)]
+pub struct LinkBook(Duration);
+
+impl LinkBook {
+    /// See [`SharedMemory::book_link`].
+    pub(crate) fn book(&mut self, now: Duration, time: Duration, most: Duration) -> Duration {
+        let ahead = (self.0.saturating_sub(now) + time).min(most);
+        if !time.is_zero() {
+            self.0 = now + ahead;
+        }
+        ahead
+    }
+}
+
 /// One process's access to the simulated world.
 pub struct Port {
     me: Process,
     world: Rc<RefCell<World>>,
     channels: Channels,
+    habits: Habits,
     gathered: VecDeque<Event<Memory>>,
+    /// Whether the rest of those are left for the next pass.
+    is_cut_short: bool,
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
     /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
@@ -82,8 +102,11 @@ pub struct Port {
 
 impl Port {
     pub(crate) fn new(me: Process, world: Rc<RefCell<World>>) -> Self {
+        let habits = world.borrow().hardware.habits;
         Self {
             me,
+            habits,
+            is_cut_short: false,
             channels: channels::open(me, &world),
             world,
             gathered: VecDeque::new(),
@@ -106,9 +129,9 @@ impl Port {
         self.unreleased.values().any(|(held, ..)| held.is(memory))
     }
 
-    /// Whether the channels have work that no socket or alarm will announce.
+    /// Whether there is work that no socket or alarm will announce.
     pub(crate) fn has_work_due(&self) -> bool {
-        self.channels.next_due().is_some()
+        self.channels.next_due().is_some() || self.is_cut_short && !self.gathered.is_empty()
     }
 
     /// How soon a process that waits must have a turn, since a real one would be polling.
@@ -127,6 +150,15 @@ impl Port {
         is_over
     }
 
+    fn node(&self) -> RefMut<'_, world::Node> {
+        RefMut::map(self.world.borrow_mut(), |world| &mut world.nodes[world.hosts[self.me].node])
+    }
+
+    fn texture(&self, memory: &Memory) -> Texture {
+        let textures = self.habits.textures;
+        if matches!(memory.1, Owner::Program) { textures[self.me % textures.len()] } else { Texture::Dense }
+    }
+
     fn is_local(&self, peer: Process) -> bool {
         self.world.borrow().is_local(self.me, peer)
     }
@@ -139,7 +171,9 @@ impl Port {
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
         self.handle(to, header.length());
         let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
-        let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
+        let is_sealed = || {
+            payload.is_empty() || header.is_zero_copy() || header.payload_checksum == wire::checksum(&payload)
+        };
         assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
         world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
         let route = Route { from: self.me, to, lane };
@@ -178,7 +212,12 @@ impl Port {
                 let header = record.prefix.header;
                 self.handle(peer, header.length());
                 let payload = record.buffer.to_vec(record.offset, header.length());
-                Event::Frame { from: peer, lane, header, payload: (payload.into(), 0) }
+                Event::Frame {
+                    from: peer,
+                    lane,
+                    header,
+                    payload: (Memory::from(payload).owned_by(Owner::Library), 0),
+                }
             }
             Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
         })
@@ -212,7 +251,12 @@ impl Port {
         self.handle(route.from, frame.payload.len());
         self.world.borrow_mut().consume(route, &frame);
         let (Route { from, lane, .. }, Frame { header, payload, .. }) = (route, frame);
-        self.gathered.push_back(Event::Frame { from, lane, header, payload: (payload.into(), 0) });
+        self.gathered.push_back(Event::Frame {
+            from,
+            lane,
+            header,
+            payload: (Memory::from(payload).owned_by(Owner::Library), 0),
+        });
     }
 
     /// A new view goes before all frames, but for those that neighbours left in their rings before they ended.
@@ -238,7 +282,7 @@ impl shoal_engine::Memory for Port {
     type Operator = Operator;
 
     fn allocate(&mut self, bytes: usize) -> Memory {
-        Memory::undefined(bytes)
+        Memory::undefined(bytes).owned_by(Owner::Library)
     }
 
     fn copy(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
@@ -287,6 +331,28 @@ impl shoal_engine::Memory for Port {
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
         wire::checksum(&from.0.read(from.1, bytes))
     }
+
+    fn is_scattered(&self, memory: &Memory) -> bool {
+        self.texture(memory) >= Texture::Scattered
+    }
+
+    fn is_fragmented(&self, memory: &Memory) -> bool {
+        self.texture(memory) >= Texture::Fragmented
+    }
+
+    fn has_sparse_runs(&self, memory: &Memory) -> bool {
+        self.texture(memory) == Texture::Sparse
+    }
+
+    fn is_empty(&self, memory: &Memory) -> bool {
+        memory.size_bytes() == 0
+    }
+
+    fn copy_back(&mut self, copy: &Memory, buffer: &Memory, bytes: usize) {
+        self.copy(At(copy, 0), At(buffer, 0), bytes.min(buffer.size_bytes()));
+    }
+
+    shoal_engine::plain_answers!(tidy, extend_checksum, copy_and_checksum);
 }
 
 impl SharedMemory for Port {
@@ -310,6 +376,40 @@ impl SharedMemory for Port {
             segments.remove(&key);
         }
         Ok(memory)
+    }
+
+    fn lease_staging(
+        &mut self,
+        _: At<Memory>,
+        claim: StagingClaim,
+    ) -> std::io::Result<Option<Staging<Memory>>> {
+        Ok(self.habits.leases_staging.then(|| self.node().leases.lease(claim)))
+    }
+
+    fn end_lease(&mut self, staging: Staging<Memory>) {
+        drop(staging);
+        self.world.borrow_mut().signal(self.me);
+    }
+
+    fn is_leased(&self, claim: StagingClaim) -> bool {
+        self.node().leases.is_leased(claim)
+    }
+
+    fn book_link(&mut self, time: Duration, most: Duration) -> Duration {
+        let now = self.now();
+        if self.habits.books_link { self.node().link_book.book(now, time, most) } else { Duration::ZERO }
+    }
+
+    fn count_leading(
+        &mut self,
+        At(memory, start): At<Memory>,
+        count: usize,
+        _: bool,
+        wanted: impl Fn(Counter) -> bool,
+    ) -> usize {
+        let row = (0..if self.habits.counts_leading { count } else { 0 })
+            .map(|index| start + index * COUNTER_STRIDE_BYTES);
+        row.take_while(|&offset| wanted(self.observe(At(memory, offset)))).count()
     }
 
     fn signal(&mut self, at: At<Memory>, Counter { value, signature: [a, b] }: Counter) {
@@ -364,6 +464,8 @@ impl SharedMemory for Port {
         to.0.write(to.1, &source);
         stands
     }
+
+    shoal_engine::plain_answers!(map_segment);
 }
 
 impl Transport<Memory> for Port {
@@ -436,6 +538,7 @@ impl Transport<Memory> for Port {
 
     fn gather(&mut self, sources: Sources) {
         self.assert_fenced();
+        self.is_cut_short = false;
         self.on_show.take().map(Memory::withdraw);
         let mut world = self.world.borrow_mut();
         for route in world.hosts[self.me].backlogged.clone() {
@@ -449,13 +552,23 @@ impl Transport<Memory> for Port {
         }
     }
 
+    fn cut_pass_short(&mut self) {
+        self.is_cut_short =
+            self.habits.cuts_passes && self.gathered.iter().all(|it| matches!(it, Event::Frame { .. }));
+    }
+
+    fn cut_burst_short(&mut self) {
+        self.cut_pass_short();
+    }
+
     fn limit_bulk(&mut self, bytes: usize) {
         self.channels.limit_bulk(bytes);
     }
 
     fn next_event(&mut self) -> Option<Event<Memory>> {
         self.on_show.take().map(Memory::withdraw);
-        let event = self.gathered.pop_front().or_else(|| self.next_from_network())?;
+        let gathered = if self.is_cut_short { None } else { self.gathered.pop_front() };
+        let event = gathered.or_else(|| self.next_from_network())?;
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
             Event::View(_) | Event::Received(..) | Event::Sent(_) => {}
@@ -486,6 +599,8 @@ impl Transport<Memory> for Port {
     fn has_backlog(&self) -> bool {
         !self.world.borrow().hosts[self.me].backlogged.is_empty() || self.channels.has_backlog()
     }
+
+    shoal_engine::plain_answers!(takes_zero_copy);
 }
 
 impl Control for Port {
@@ -496,6 +611,10 @@ impl Control for Port {
     fn introduce(&mut self, node: usize, address: &[u8]) {
         let world = self.world.borrow();
         world.directories[world.hosts[self.me].node].introduce(node, address);
+    }
+
+    fn has_other_callers(&self) -> bool {
+        self.habits.has_other_callers
     }
 
     fn publish_report(&mut self, bytes: &[u8]) {

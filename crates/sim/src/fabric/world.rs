@@ -127,6 +127,8 @@ pub struct Node {
     /// Those that not every occupant has entered.
     pub segments: FxHashMap<u64, SharedSegment>,
     pub segments_reserved: u64,
+    pub leases: super::staging::Leases,
+    pub link_book: super::LinkBook,
 }
 
 pub struct World {

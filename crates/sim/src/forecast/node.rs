@@ -67,7 +67,7 @@ pub struct Node {
     /// The payload that its ranks have read on the bulk lane.
     pub bulk_bytes: usize,
     /// The ranks' own book of what they have given the link.
-    pub link_booked_until: Duration,
+    pub link_book: crate::fabric::LinkBook,
     link: Link,
     link_free_at: Option<Duration>,
     is_interface_busy: bool,
@@ -86,7 +86,7 @@ impl Node {
             cores: (0..locals).map(|_| Core::default()).collect(),
             departed: Vec::new(),
             bulk_bytes: 0,
-            link_booked_until: Duration::ZERO,
+            link_book: Default::default(),
             link: Link::new(hardware),
             link_free_at: None,
             is_interface_busy: false,

@@ -202,6 +202,18 @@ impl shoal_engine::Memory for Port {
     fn extend_checksum(&mut self, _: u32, _: At<Memory>, _: usize) -> u32 {
         0
     }
+
+    shoal_engine::plain_answers!(
+        tidy,
+        copy_uncached,
+        store_fence,
+        is_fragmented,
+        has_sparse_runs,
+        copy_and_checksum,
+        is_scattered,
+        is_empty,
+        copy_back
+    );
 }
 
 impl SharedMemory for Port {
@@ -225,12 +237,7 @@ impl SharedMemory for Port {
     }
 
     fn book_link(&mut self, time: Duration, most: Duration) -> Duration {
-        let booked_until = &mut self.node.borrow_mut().link_booked_until;
-        let ahead = (booked_until.saturating_sub(self.clock) + time).min(most);
-        if !time.is_zero() {
-            *booked_until = self.clock + ahead;
-        }
-        ahead
+        self.node.borrow_mut().link_book.book(self.clock, time, most)
     }
 
     /// Ranks may not read each other's memory here, so every byte takes the slower way.
@@ -243,6 +250,8 @@ impl SharedMemory for Port {
     fn fetch(&mut self, _: Process, _: ExposedBuffer, _: usize, _: At<Memory>, _: usize) -> bool {
         false
     }
+
+    shoal_engine::plain_answers!(map_segment, lease_staging, end_lease, is_leased, count_leading, is_waiting);
 }
 
 impl Transport<Memory> for Port {
@@ -288,6 +297,20 @@ impl Transport<Memory> for Port {
     fn has_backlog(&self) -> bool {
         false
     }
+
+    shoal_engine::plain_answers!(
+        send_in_place,
+        takes_zero_copy,
+        release,
+        post,
+        cancel,
+        cut_pass_short,
+        cut_burst_short,
+        is_stuck,
+        is_unacknowledged,
+        note_received,
+        check_reach
+    );
 }
 
 impl Control for Port {
@@ -297,4 +320,6 @@ impl Control for Port {
 
     /// Nothing fails in a forecast, so it has no agents.
     fn publish_report(&mut self, _: &[u8]) {}
+
+    shoal_engine::plain_answers!(introduce, has_other_callers);
 }

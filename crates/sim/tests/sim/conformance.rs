@@ -105,6 +105,38 @@ fn calls_that_begin_on_the_short_path_give_the_reference_and_find_a_mismatch() {
     });
 }
 
+/// Calls recur, so that they find their plans. Ranks differ in how they make each, and in how long they compute before it.
+#[test]
+fn calls_of_any_kind_and_size_can_follow_each_other() {
+    (0..48).into_par_iter().for_each(|seed: u64| {
+        let rng = &mut Rng::with_seed(seed);
+        let layout = Placement::ALL[seed as usize % 4].layout(2 + seed as usize / 4, rng);
+        let draw = |collective| Job::new(random_case(&layout, collective, Machine::default(), rng), rng);
+        let jobs: Vec<_> =
+            [every_collective(0), every_collective(1)].concat().into_iter().map(draw).collect();
+        let order: Vec<_> = (0..120).map(|_| &jobs[rng.usize(..jobs.len())]).collect();
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            let mut rng = Rng::with_seed(seed << 8 | rank as u64);
+            for Job { case, inputs } in order.iter().copied() {
+                let call = &case.calls[rank];
+                caller.compute(Duration::from_micros(rng.u64(..4).pow(5))).await;
+                let pending = match rng.usize(..4) {
+                    0 => caller.guarding(true, world, call.clone(), &inputs[rank]),
+                    polls => caller.short_collective(world, call.clone(), &inputs[rank], polls),
+                };
+                let (_, output) =
+                    caller.finish(pending).await.unwrap_or_else(|error| panic!("{error}\n{case}"));
+                assert!(output == reference::output(call, inputs, rank), "rank {rank} is wrong in {case}");
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let mut hardware = Hardware::random(rng);
+        hardware.habits.has_other_callers = rng.bool();
+        Simulation::new(&Setup { hardware, ..Setup::new(&layout, seed) }, program).run(LIMIT);
+    });
+}
+
 #[test]
 fn every_algorithm_gives_the_reference_through_the_engine() {
     let run = |seed: u64| {

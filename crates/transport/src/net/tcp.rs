@@ -158,6 +158,8 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.cut_pass_short();
     }
 
+    fn cut_burst_short(&mut self) {}
+
     fn limit_bulk(&mut self, bytes: usize) {
         self.channels.limit_bulk(bytes);
     }
