@@ -15,6 +15,6 @@ The simulator's scripts still have no windows, users' operations or rollbacks.
 |---|---|---|---|
 | [The column hang](bugs/column-transpose-beside-steps.md) | 1x3, 0 to 8 | 6 of 9: all with single copy not off | The subtraction panics, where it used to wrap |
 | [The panic in `MPI_Mrecv`](bugs/mrecv-in-a-flood.md) | 3x44, 18 to 23 | 4 of 6 | The same panic |
-| [The lease that outlived its call](promise-checks.md#the-deadlock) | 2x8, 21 to 23 | 2 of 3 | A hang |
+| [The lease that outlived its call](promise-checks.md#the-deadlock) | 2x8, 21 to 23 | 3 runs of 5: seed 21 twice, and 22 once in two | A hang |
 
 The lease did not show on 1x3 or 5,2,6, the small layouts that the test had at first. 2x8 was added for it. With all the fixes in, no seed found a new bug.

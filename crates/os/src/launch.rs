@@ -4,12 +4,16 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
 use std::{fs, io, ptr};
 
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, setrlimit,
+    waitpid,
+};
 
 use crate::limits::SPAWN_STACK_BYTES;
 use crate::process::with_signals_blocked;
@@ -30,6 +34,12 @@ pub fn keep_from_children(descriptor: RawFd) {
     unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
 }
 
+/// A path by which this process can start its own executable again, even after an upgrade has replaced the file.
+pub fn own_executable() -> PathBuf {
+    // The second would give the child the name `exe`.
+    std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
+}
+
 /// Ignores `signal`, unless the program has a handler for it.
 pub fn ignore_unless_handled(signal: Signal) {
     let mut current = MaybeUninit::<libc::sigaction>::zeroed();
@@ -40,6 +50,19 @@ pub fn ignore_unless_handled(signal: Signal) {
             libc::signal(signal.as_raw(), libc::SIG_IGN);
         }
     }
+}
+
+/// Runs `wait`, during which no signal that programs give a meaning of their own can end the process.
+pub fn outliving_user_signals<T>(wait: impl FnOnce() -> T) -> T {
+    let numbers = [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM].into_iter().chain(real_time_signals());
+    let heeded: Vec<_> = numbers.filter_map(signal).filter(|&it| !is_ignored(it)).collect();
+    heeded.iter().copied().for_each(ignore_unless_handled);
+    let result = wait();
+    for signal in heeded.into_iter().filter(|&it| is_ignored(it)) {
+        // SAFETY: this installs no code.
+        unsafe { libc::signal(signal.as_raw(), libc::SIG_DFL) };
+    }
+    result
 }
 
 /// Whether `signal` is ignored, as `nohup` arranges for SIGHUP.
@@ -94,6 +117,24 @@ pub fn start_bound(command: &mut Command, processors: &[usize]) {
     processors.iter().for_each(|&processor| set.set(processor));
     // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &set)?)) };
+}
+
+/// Has the child start with this limit on open files.
+pub fn start_with_file_limit(command: &mut Command, limit: Rlimit) {
+    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+}
+
+/// How the process of this pidfd has ended, once its parent has collected it. Linux tells that since 6.15.
+pub fn status_of(process: BorrowedFd) -> Option<ExitStatus> {
+    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+    // SAFETY: zeroes are a valid `pidfd_info`, whose size is part of the request, and the call only fills it in.
+    unsafe {
+        let mut info: libc::pidfd_info = MaybeUninit::zeroed().assume_init();
+        info.mask = wanted;
+        let is_known = libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) == 0;
+        (is_known && info.mask & wanted != 0).then(|| ExitStatus::from_raw(info.exit_code))
+    }
 }
 
 /// Has the kernel kill the child when the thread that spawns it ends, however it ends.

@@ -109,7 +109,18 @@ impl shoal_engine::Memory for Port {
         0
     }
 
-    shoal_engine::plain_answers!(tidy, copy_uncached, store_fence, is_fragmented, has_sparse_runs, extend_checksum, copy_and_checksum, is_scattered, is_empty, copy_back);
+    shoal_engine::plain_answers!(
+        tidy,
+        copy_uncached,
+        store_fence,
+        is_fragmented,
+        has_sparse_runs,
+        extend_checksum,
+        copy_and_checksum,
+        is_scattered,
+        is_empty,
+        copy_back
+    );
 }
 
 impl SharedMemory for Port {
@@ -143,7 +154,15 @@ impl SharedMemory for Port {
         bytes.is_multiple_of(2)
     }
 
-    shoal_engine::plain_answers!(map_segment, lease_staging, end_lease, is_leased, book_link, count_leading, is_waiting);
+    shoal_engine::plain_answers!(
+        map_segment,
+        lease_staging,
+        end_lease,
+        is_leased,
+        book_link,
+        count_leading,
+        is_waiting
+    );
 }
 
 impl Transport<Memory> for Port {
@@ -172,7 +191,19 @@ impl Transport<Memory> for Port {
         false
     }
 
-    shoal_engine::plain_answers!(send_in_place, takes_zero_copy, release, post, cancel, cut_pass_short, limit_bulk, cut_burst_short, is_stuck, is_unacknowledged, note_received, check_reach);
+    shoal_engine::plain_answers!(
+        send_in_place,
+        takes_zero_copy,
+        release,
+        post,
+        cancel,
+        cut_pass_short,
+        limit_bulk,
+        cut_burst_short,
+        is_stuck,
+        note_received,
+        check_reach
+    );
 }
 
 impl Control for Port {

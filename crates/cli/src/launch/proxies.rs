@@ -103,7 +103,7 @@ fn proxy_command(
     listening: Option<&Listening>,
     emulated_network: Option<&EmulatedNetwork>,
 ) -> io::Result<Command> {
-    let mut command = Command::new(env::current_exe()?);
+    let mut command = Command::new(shoal_os::launch::own_executable());
     // In a group of its own, a proxy outlives a signal to the supervisor's.
     command.arg0("shoal").arg("guard").process_group(0);
     let given = env::var("SHOAL_ADDRESS").ok().filter(|given| job.is_open && !given.is_empty());
@@ -130,7 +130,10 @@ fn listen(node: Node, mut guard: Child, stream: &UnixStream, events: &Sender<Eve
     while let Ok(report) = wire::receive(&mut stream) {
         match report {
             Report::Output(rank, stream, bytes) => console::forward(rank, stream, bytes),
-            Report::WantsReceipt => console::when_written(Event::ReceiptDue(node)),
+            Report::WantsReceipt => {
+                let events = events.clone();
+                console::when_written(move || drop(events.send(Event::ReceiptDue(node))));
+            }
             Report::Farewell => is_orderly = true,
             report => drop(events.send(Event::Report(report))),
         }

@@ -144,11 +144,6 @@ macro_rules! plain_answers {
             false
         }
     };
-    (is_unacknowledged) => {
-        fn is_unacknowledged(&self, peer: $crate::Process, _picks: &dyn Fn(&$crate::wire::Header) -> bool) -> bool {
-            self.is_stuck(peer)
-        }
-    };
     (note_received) => {
         fn note_received(&mut self, _peer: $crate::Process, _picks: &dyn Fn(&$crate::wire::Header) -> bool) {}
     };

@@ -101,8 +101,6 @@ pub trait Transport<M> {
     fn has_backlog(&self) -> bool;
     /// Whether data for `peer` has made no progress for a second or more, and so may never arrive.
     fn is_stuck(&self, peer: Process) -> bool;
-    /// Whether `peer` has yet to acknowledge a frame whose header `picks` accepts.
-    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool;
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
     /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot

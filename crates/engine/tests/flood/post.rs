@@ -171,7 +171,6 @@ impl Transport<Memory> for Post {
         limit_bulk,
         cut_burst_short,
         is_stuck,
-        is_unacknowledged,
         note_received,
         check_reach
     );

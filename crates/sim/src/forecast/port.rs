@@ -307,7 +307,6 @@ impl Transport<Memory> for Port {
         cut_pass_short,
         cut_burst_short,
         is_stuck,
-        is_unacknowledged,
         note_received,
         check_reach
     );
