@@ -139,6 +139,7 @@ impl<F: Fabric> Engine<F> {
             let failure = comm.peer_table.blame(comm.peer_table.rank, Cause::Revoked);
             comm.raise(worker, CommError { failure, revoked: true });
             comm.peer_table.is_forewarned.set(true);
+            worker.requests.losses.renounce_receives(comm.peer_table.id);
         });
     }
 
@@ -475,7 +476,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.recover_from(missing.into_iter());
         self.worker.requests.note_recovery(parent);
         for comm in self.comms.values_mut() {
-            comm.note_recovery(&self.worker);
+            comm.note_recovery(&mut self.worker);
         }
         self.worker.recoveries += 1;
     }
