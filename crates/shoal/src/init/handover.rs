@@ -81,6 +81,8 @@ impl OtherBuild {
     /// Passes the node on to a node monitor of its own build.
     pub fn pass_on(self) -> io::Result<()> {
         let (theirs, ours) = sockets()?;
+        // An earlier release has no room for the sender's name beside the files.
+        sockopt::set_socket_passcred(&theirs, false)?;
         let files: Vec<_> = self.files.iter().map(AsFd::as_fd).collect();
         send_with_files(&ours, &self.message, &files, SendFlags::empty())?;
         node_monitor::summon_for(self.sender, theirs)
