@@ -516,7 +516,7 @@ impl<'a> Judge<'a> {
             let stops_node = |incident: &&Incident| {
                 let mut residents =
                     (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
-                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_))
+                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_) | Fault::Kill(_))
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
