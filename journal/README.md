@@ -147,6 +147,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An abort got the status of a crash that was over](bugs/abort-got-an-old-status.md)
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A passive access failed if its target waited in `MPI_Finalize`](bugs/access-to-a-rank-in-finalize-fails.md)
+- [An acknowledgement hid a refused message](bugs/acknowledgement-hides-a-refused-message.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [`MPI_Get_address` gave the address of a freed copy](bugs/address-of-a-section-is-a-freed-copy.md)
 - [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
@@ -172,12 +173,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A cancelled `MPI_Isendrecv` was delivered](bugs/cancelled-isendrecv.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
+- [A handler that passed SIGTERM on left the job running](bugs/chained-handler-swallowed-sigterm.md)
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
 - [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [The flags of CMake and of pkg-config together printed an error](bugs/cmake-and-pkg-config-name-the-plugin-twice.md)
 - [Built with CMake, a section sent the wrong elements](bugs/cmake-build-sends-wrong-section.md)
 - [Naming `MPI::MPI_C` first ended valid jobs](bugs/cmake-with-c-first-gets-the-plain-mpif.md)
 - [With CMake and `-flto`, widened reals were summed wrongly](bugs/cmake-with-lto-sums-wide-reals-wrongly.md)
@@ -189,6 +192,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
 - [`MPI_Compare_and_swap` refused an integer of a selected kind](bugs/compare_and_swap_refuses_an_f90_integer.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
+- [Coverage notes went to one misnamed file](bugs/coverage-notes-go-to-one-misnamed-file.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
 - [Crashes used up a node's staging memory](bugs/crashes_use_up_a_nodes_staging_memory.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
@@ -206,6 +210,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Deleting needed a free inode](bugs/delete-without-inodes.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [A member that had left was hidden behind one that computed](bugs/deserter-behind-a-late-member.md)
+- [Short buffered sends, a detach and then the receives hung](bugs/detach-before-receive-hung.md)
 - [On emulated links, a detour by a respawned process ended the job](bugs/detour-by-respawned-rank-breaks-emulated-link.md)
 - [After many respawns, a cut link with a way round failed calls](bugs/detour-is-missed-after-many-respawns.md)
 - [The warning of a detour named a node that does not exist](bugs/detour-warning-misnames-a-joined-node.md)
@@ -241,7 +246,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Only rank 0's `file_perm` counted](bugs/file-perm-of-other-ranks.md)
 - [The hint `filename` was not the given name](bugs/filename-hint.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
+- [`MPI_Finalize` failed for an outage that was over](bugs/finalize-blames-the-outage-before-a-from-group-call.md)
 - [`MPI_Finalize` overlooked lost messages](bugs/finalize-deduced-its-losses.md)
+- [`MPI_Finalize` failed for a message that had arrived](bugs/finalize-fails-for-a-delivered-message-on-a-freed-comm.md)
 - [`MPI_Finalize` did not always warn of a message that was never received](bugs/finalize-forgot-an-unreceived-message.md)
 - [A forked child that finalized hung, and broke its parent's links](bugs/finalize-in-a-child.md)
 - [A signal handler that finalized hung the job](bugs/finalize-in-a-signal-handler.md)
@@ -273,6 +280,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
+- [gfortran 11 moved the wrong elements of `class(*)`](bugs/gfortran-11-moves-wrong-elements-of-class-star.md)
+- [With gfortran 16, a name for `(cells%salt)` sent wrong data](bugs/gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
@@ -289,6 +298,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
+- [The plug-in could not read some valid buffers](bugs/inherited-component-does-not-compile.md)
 - [An install killed a job that waited at its rendezvous](bugs/install-killed-a-job-at-its-rendezvous.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
@@ -307,6 +317,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
 - [A rank that woke just after its node was taken for paused](bugs/late-riser.md)
+- [After the other machine was lost, no signal ended the launcher](bugs/launcher-ignores-sigterm-and-timeout-after-a-machine-is-lost.md)
 - [`shoal run` killed a stopped rank during a suspension](bugs/launcher-killed-a-rank-during-a-suspension.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Under a launcher of another build, a job could not outlive the crash of a node](bugs/launcher-of-another-build-lost-survivors.md)
@@ -340,6 +351,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The shared pointer started again after a folder was moved](bugs/moved-folder.md)
 - [A recovery overlooked a stream whose file had been renamed](bugs/moved-forcing-file.md)
 - [A model that moves or swaps a protected array is wrong after a recovery](bugs/moved-protected-arrays.md)
+- [A widened `MPI_REAL` overwrote the rest of an array of a derived type](bugs/mpi-real-for-real4-changes-its-meaning.md)
+- [A program of MPICH's hung when a rank exited with 0](bugs/mpich-program-hung-after-an-exit.md)
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
@@ -349,21 +362,26 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
 - [Containers and tight limits](bugs/odd-surroundings.md)
 - [A failed pass's buffered send ended a job that had recovered](bugs/old-bsend-error-ends-recovered-job.md)
+- [One probe ended a job during another rank's pause](bugs/one-idle-probe-ends-a-job-for-a-pause.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
 - [A user's operation hung behind a file call](bugs/operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](bugs/operation-on-another-thread.md)
 - [An ordered write and another thread's shared write got the same bytes](bugs/ordered-beside-shared.md)
+- [Other launchers missed a crash](bugs/other-launchers-missed-a-crash.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
 - [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
 - [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
+- [A pause put off the error for a node that loses large packets](bugs/pause-puts-off-the-error-for-a-bad-port.md)
 - [A paused aggregator wrote old data over what the others had saved since](bugs/paused-aggregator-writes-old-data.md)
 - [A wait for a lock overlooked a paused second reader](bugs/paused-second-reader.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
+- [Under PMIx, a second program read the first one's records](bugs/pmix-kept-an-earlier-programs-keys.md)
 - [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
+- [A pointer to an inherited component gave a wrong sum](bugs/pointer-to-an-inherited-part-sends-wrong-data.md)
 - [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
 - [A rank that polled a window never heard of a silent member](bugs/polling_a_window_never_hears_of_a_silent_rank.md)
 - [`--map-by ppr:N:node --bind-to core` bound nothing](bugs/ppr-node-left-ranks-unbound.md)
@@ -386,6 +404,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A section of reals was refused as one of strings](bugs/real-section-is-taken-for-strings.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
+- [A program that recovered by a revocation and a `_from_group` call failed in `MPI_Finalize`](bugs/recovery-by-from-group-failed-finalize.md)
 - [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
@@ -408,6 +427,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
 - [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
+- [Respawns used up the launcher's open files](bugs/respawns-used-up-files.md)
 - [A restore overwrote quicker ranks' accumulates](bugs/restore-overwrites-one-sided-update.md)
 - [A job with other arguments resumed a checkpoint](bugs/resume-accepts-other-arguments.md)
 - [A program with one more array resumed a checkpoint that lacked it](bugs/resume-accepts-other-arrays.md)
@@ -458,6 +478,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After Slurm had suspended a job, mpiexec stopped itself for good](bugs/slurm-suspension-stopped-mpiexec.md)
 - [Under Slurm, a job that reached its timeout had status 0](bugs/slurm-timeout-had-status-0.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
+- [Under PMIx, a node of one process could not join](bugs/sole-task-could-not-join.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
@@ -511,6 +532,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
+- [`transpose(cells%salt)` sent the other components](bugs/transpose-of-a-component-sends-other-components.md)
 - [A run that was resumed twice left its first checkpoint](bugs/twice-resumed-run.md)
 - [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
 - [Two failed writes put the pointer back by only one](bugs/two-failed-writes.md)
@@ -536,9 +558,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
+- [A machine that woke after its job had failed ran on for ten minutes](bugs/woken-machine-outlasted-its-job.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
 - [A rank that was left out got stale data from `MPI_Rget`](bugs/woken_rank_rgets_stale_data.md)
 - [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
+- [A wrapper with a dummy `buffer(..)` received into the wrong place](bugs/wrapper-of-any-rank-receives-into-wrong-place.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)
