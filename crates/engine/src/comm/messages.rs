@@ -183,8 +183,8 @@ impl<F: Fabric> Comm<F> {
         if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
             self.sought[0].push(pattern.source);
         }
-        if !insist && !worker.view.silent.is_empty() {
-            self.blame_silent_source(worker, pattern.source);
+        if !insist {
+            self.note_empty_probe(worker, pattern.source);
         }
         if pattern.source.is_none() && self.error_state.comm_error.is_some() {
             self.note_deaf_wildcard(worker);
