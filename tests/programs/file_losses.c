@@ -379,7 +379,8 @@ static void records_with_longs(void) {
     struct { long id; double height; } records[2] = {{1, 1.5}, {2, 2.5}};
     MPI_Datatype record;
     MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 8}, (MPI_Datatype[]){MPI_LONG, MPI_DOUBLE}, &record);
-    for (int round = 0; round < 2; round++, record = resized(record, sizeof *records)) {
+    for (int round = 0; round < 2; round++) {
+        record = round ? resized(record, sizeof *records) : record;
         MPI_Type_commit(&record), open_as("tide", NEW), view(0, record, record, "external32");
         OK(MPI_File_write(file, records, 2, record, IGNORE));
         close_and_expect_size("tide", 24);
