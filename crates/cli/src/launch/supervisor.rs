@@ -166,8 +166,11 @@ impl<'job> Supervisor<'job> {
                 time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
             }
             self.remind();
-            if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() && !self.has_finished() {
-                self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
+            if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
+                self.proxies.order_all(&Order::StopAnnouncing);
+                if !self.has_finished() {
+                    self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
+                }
             }
             if let Some((_, status)) = self.pending_abort().filter(|&(time, _)| time <= Instant::now()) {
                 self.fail("the job was aborted on another machine; ending it", status);
@@ -609,6 +612,7 @@ impl<'job> Supervisor<'job> {
         if !signals::asks_to_end(signal) {
             return;
         }
+        self.proxies.order_all(&Order::StopAnnouncing);
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);
         self.deserted_for = None;
