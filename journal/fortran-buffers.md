@@ -115,6 +115,29 @@ and that optimised persistent sends without an interface can send wrong data unl
 
 The cost is one more pass of gfortran's front end for each file, and at least two for one with MPI buffers.
 
+### The matrix
+
+Four cells of each form, 1,816 in all. The whole matrix has not been run.
+
+| Shoal | gfortran | Right | Refused | gfortran crashes | Wrong, or the program crashes |
+|---|---|---|---|---|---|
+| 831c106 | 12.2 | 1,124 | 117 | 12 | 563 |
+| 8e622f71 | 12.2 | 989 | 289 | 24 | 514 |
+| With the plug-in | 12.2 | 1,210 | 557 | 23 | 26, all of the kinds below |
+| With the plug-in | 16.2 | 1,207 | 585 | 0 | 20 of those kinds, and 4 of [one more](bugs/gfortran-16-bracketed-parts.md) |
+
+Sixteen cells that were right at 8e622f71 are refused. Fourteen are `associate` names that are wrong with other flags, calls or targets, or that cannot be shown to be right.
+One is `real(4)` as a widened `MPI_REAL`, and one a function's array from 0 with `mpif.h`, to which CMake used to give no interfaces.
+Of those that were right at 831c106, 63 are refused, 4 crash gfortran, and one without the plug-in is wrong.
+
+### Other programs
+
+These were built by hand with the commands of `make solver-tests`, which has not been run as a whole.
+
+- Global Arrays passes 40 of 45 tests, one of them only on a single node. [The other five](../tests/upstream/excused.txt) fail under MPICH 5.0.2 too. With its default of wide integers, `mpif.h` refuses its tests.
+- ScaLAPACK passed 68 of 70. Under MPICH those two passed, and `xdlu` failed in the same way. Both pass once four of its routines get `-finit-real=zero`, so it is now built with that.
+- The four simple examples of MUMPS are right on 2 and 6 ranks.
+
 ## What no library can see
 
 - Without the plug-in, a misplaced section or an inline copy has the address and descriptor of a right buffer, and a module's constants show no flags.

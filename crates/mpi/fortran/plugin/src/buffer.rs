@@ -52,8 +52,6 @@ pub struct Buffer {
     pub is_handed_on: bool,
     /// gfortran makes `transpose` by swapping the dimensions of a descriptor.
     pub is_transposed: bool,
-    /// Such as `(cells%depth)`. gfortran 16 passes a name for that value wrongly.
-    pub is_bracketed_parts: bool,
     /// What `associate` makes of it.
     pub name: Option<Name>,
 }
@@ -91,9 +89,7 @@ impl Buffer {
             value(Origin::Value, name.is_empty().into())
         } else {
             let (operation, "") = syntax::group(text)? else { return None };
-            let result = value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)?;
-            let bracketed = operation.strip_prefix("parens ").and_then(|it| Self::read(it, scopes));
-            Some(Self { is_bracketed_parts: bracketed.is_some_and(|it| it.is_parts), ..result })
+            value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)
         }
     }
 

@@ -9,8 +9,6 @@ const COPY_IT: &str = "Copy it to a variable";
 /// Up to this version of gfortran, the library can refuse just those arrays of `class(*)` that may hold strings.
 const LAST_TO_SHOW_UNLIMITED_STRINGS: u32 = 12;
 
-const LAST_TO_NAME_BRACKETED_PARTS: u32 = 12;
-
 /// Earlier versions of gfortran have more faults in their own descriptors, and many in C's.
 pub const FIRST_WITH_MENDED_DESCRIPTORS: u32 = 12;
 
@@ -48,8 +46,6 @@ impl Call {
             ("a constant string", COPY_IT)
         } else if is_described_badly && it.is_c_pointer && it.rank == 0 {
             ("a scalar of type(c_ptr)", "Pass an array of one")
-        } else if it.is_bracketed_parts && it.name.is_some() && version > LAST_TO_NAME_BRACKETED_PARTS {
-            ("an associate name for a part of each element in parentheses", COPY_IT)
         } else if name.drops_strides {
             ("an associate name for a polymorphic section with gaps", "Pass the section itself")
         } else if name.loses_length && !is_bare && it.rank > 0 {
@@ -127,25 +123,5 @@ mod tests {
         let (calls, _) = crate::tree::read(tree);
         let errors = |version| calls.iter().flat_map(|it| it.errors(version)).count();
         assert_eq!([11, 12].map(errors), [3, 0]);
-    }
-
-    #[test]
-    fn gfortran_16_may_not_pass_a_name_for_parts_in_parentheses() {
-        let tree = "procedure name = s
-  symtree: 'Cell' || symbol: 'cell'
-    (salt (INTEGER 4) ())
-  symtree: 'cells' || symbol: 'cells'
-    type spec : (DERIVED cell)
-    Array spec:(1 [0] AS_EXPLICIT 1 4 )
-  code:
-  ASSOCIATE  x = (parens s:cells(FULL) % salt)
-    symtree: 'block@1' || symbol: 'block@1'
-      attributes: (LABEL )
-    symtree: 'x' || symbol: 'x'
-      attributes: (VARIABLE  DIMENSION ASSOCIATE-VAR)
-      Array spec:(1 [0] AS_DEFERRED () () )
-    CALL mpi_send_ts ((block@1:x(FULL)))";
-        let (calls, _) = crate::tree::read(tree);
-        assert_eq!([12, 16].map(|version| calls[0].errors(version).count()), [0, 1]);
     }
 }
