@@ -287,16 +287,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
         (0..directory.nodes().len()).map(|node| directory.residents(node).any(is_living)).collect()
     }
 
-    /// Any process of `node` that has not failed.
-    fn pick_resident(&mut self, node: usize) -> Option<Process> {
+    /// A process of `node` that has not failed. They take turns by `number`.
+    fn pick_resident(&self, node: usize, number: usize) -> Option<Process> {
         let residents: Vec<_> =
             self.cx.directory.residents(node).filter(|&it| !self.forgotten.get(it)).collect();
-        residents.get(self.roll(residents.len())).copied()
+        Some(residents[number.checked_rem(residents.len())?])
     }
 
     fn attempt_path(&mut self, route: Route, path: Path) {
         let listener = match path {
-            Path::Relay { node, .. } => self.pick_resident(node.into()),
+            Path::Relay { node, .. } => {
+                let residents = self.cx.directory.residents(node.into()).len();
+                let number = self.roll(residents);
+                self.pick_resident(node.into(), number)
+            }
             Path::Direct | Path::Rail(_) => Some(route.peer),
         };
         if let Some(listener) = listener {
@@ -358,7 +362,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
             Ok(false) => _ = self.detours.attempts.insert(number, attempt),
             Ok(true) => self.take_path(attempt),
-            Err(_e) => {
+            Err(_) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
@@ -499,9 +503,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.review_mtu();
         let (nodes, mut has_begun) = (self.nodes_to_check(), false);
+        // One bad process there must not fail check after check.
+        let turn = self.cx.directory.node_of(self.cx.me) + self.cx.reach().open_checks();
         for node in nodes {
             let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
-            if let Some(listener) = self.pick_resident(node)
+            if let Some(listener) = self.pick_resident(node, turn)
                 && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
             {
                 self.attempt(listener, None, path);
@@ -513,6 +519,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.detours.is_checking = true;
         self.expect_tick(true);
+    }
+
+    /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.
+    pub(super) fn return_check(&mut self, peer: Process) {
+        let [own, theirs] = [self.cx.me, peer].map(|process| self.cx.directory.node_of(process));
+        if self.cx.reach().open_checks() > 1
+            && !self.cx.directory.share_links(own, theirs)
+            && self.make_room_for_attempt(Want::Return)
+        {
+            self.attempt(peer, None, Path::Rail(self.cx.directory.rail(peer) as u8));
+            self.expect_tick(true);
+        }
     }
 
     /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
