@@ -281,7 +281,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [gfortran 11 moved the wrong elements of `class(*)`](bugs/gfortran-11-moves-wrong-elements-of-class-star.md)
-- [With gfortran 16, a name for `(cells%salt)` sent wrong data](bugs/gfortran-16-bracketed-parts.md)
+- [With gfortran 16, a name for `(cells%salt)` sends wrong data](bugs/gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
