@@ -124,7 +124,8 @@ fn a_rank_that_misses_a_decided_shrink_gets_it_by_the_same_call_or_leaves_the_jo
                         );
                     }
                     caller.with(|engine| engine.free(world));
-                    assert_eq!(caller.with(|engine| engine.is_excluded()), !repeats);
+                    caller.compute(SECOND).await;
+                    assert_eq!(caller.with(|engine| engine.is_excluded()), !repeats, "{lead_ms} ms");
                     taken.set(None);
                 } else if shrunk.is_ok() {
                     caller.compute(10 * SECOND).await;
