@@ -6,7 +6,7 @@
 
 **Cause.** Data passed before the first heartbeat, and finalizing believed the stale view at once.
 
-**Fix.** It fails for a silence only once the call has lasted 2.5 s.
+**Fix.** It fails for a silence on another node only once the call has lasted 2.5 s.
 
 **Test.** `an_outage_that_has_only_just_ended_does_not_fail_it` in crates/sim/tests/sim/finalizing.rs.
 

@@ -160,11 +160,12 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(super) fn end_finalizing_if_due(&mut self) {
-        let Worker { view, clock, .. } = &self.worker;
+        let Worker { view, clock, config, .. } = &self.worker;
         let may_be_stale = || {
             *clock < self.finalizing_since + HEARTBEAT_WAIT
                 && !view.lost.is_empty()
                 && view.silent.covers(&view.lost)
+                && view.lost.within(self.worker.sorted_indices_on(self.worker.node_of(config.me))).is_empty()
         };
         let is_over = || view.may_finalize && view.failure_log.abort.is_none() && !may_be_stale();
         if let Some(request) = self.finalizing.take_if(|_| self.excluded.is_some() || is_over()) {
