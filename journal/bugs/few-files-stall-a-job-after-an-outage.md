@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing limits. Case: `few_files_s
 
 **Cause.** There were two. The soft limit was lowered onto the numbers in use, and a new socket needs one below it. And as the network healed, some channels took a detour. No connection lasted the 4 s after which the way back is tried, so each new one waited for a full relay.
 
-**Fix.** The limit keeps eight numbers free, and rises again as sockets close. A channel that has got through directly against the advice tries the way back at once.
+**Fix.** The limit keeps eight numbers free, and rises again as sockets close. A channel that has got through directly against the advice tries the way back at once, and short-lived connections through a relay add up their time towards that.
 
 **Test.** `the_limit_is_not_lowered_onto_the_numbers_in_use` in [closed.rs](../../tests/suite/closed.rs), and `a_link_that_has_healed_is_taken_up_again_though_no_connection_is_on_its_detour` in [detours.rs](../../crates/transport/src/channel/tests/detours.rs).
 

@@ -507,6 +507,7 @@ def status_of_the_reachable(history: History) -> int:
 
 def job_ends(history):
     ending = history.ending
+    has_due_status = due_status(history) in (ending["status"], status_of_the_reachable(history))
     if ending["hung"]:
         pending = [c for p in history.processes.values() for c in p.calls.values() if c.error is None]
         yield f"a hang, with these calls open: {[(call.process, call.group, call.call) for call in pending]}"
@@ -516,7 +517,7 @@ def job_ends(history):
             yield f"status {ending['status']} under the default handler, with: {history.output[-500:]}"
         if history.faults and ending["at_s"] - history.faults[0].at_s > ERROR_LIMIT_S:
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
-    elif due_status(history) not in (ending["status"], status_of_the_reachable(history)) and "trap" not in history.scenario.settings:
+    elif not has_due_status and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     elif history.hit("exit"):
         # Neither status 0 nor 1 says which process exited, so the launcher's lines must.

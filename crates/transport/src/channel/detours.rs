@@ -18,7 +18,7 @@ use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
     LONGEST_SKIP, STANDBY_DELAY, SWEEP_CHECKS, SWEEP_WIDTH, TICK, TRIAL_BYTES,
 };
-use super::path::{Path, scattered};
+use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
 use super::trial::Trial;
 use super::{Channels, Context, Route, detour_tag};
@@ -61,6 +61,8 @@ pub(super) struct Detours<S> {
     searches: usize,
     /// The last detour that this process has taken. It may well serve for the next peer too.
     latest_path: Option<Path>,
+    /// For each node that is behind a relay, since when the way back has not been due.
+    relayed_since: BTreeMap<usize, Duration>,
     /// Whether the next search is to take a random step. Where several channels search, that of every other tick does. Otherwise a hundred stuck
     /// channels would all try the same first step before any tried a second.
     should_skip: bool,
@@ -80,6 +82,7 @@ impl<S> Detours<S> {
             queue: VecDeque::new(),
             searches: 0,
             latest_path: None,
+            relayed_since: BTreeMap::new(),
             should_skip: false,
             is_checking: false,
             mtu,
@@ -166,6 +169,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     pub(super) fn tick_detours(&mut self) {
         self.review_attempts();
+        self.carry_over_time_on_detours();
         let want = |it: &Channel<_>| Some((it.want(&self.cx)?, it.watchdog.searched_at, it.route));
         let mut wants: Vec<_> = self.channels.values().filter_map(|channel| want(channel)).collect();
         for peer in self.peers_behind_busy_relays() {
@@ -185,6 +189,23 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         if self.detours.mtu_changes != self.cx.reach().mtu_changes() {
             self.review_mtu();
+        }
+    }
+
+    /// Where channels take turns at a relay, no connection lasts long enough to try the way back. So one inherits the others' time.
+    fn carry_over_time_on_detours(&mut self) {
+        let (cx, relayed_since) = (&self.cx, &mut self.detours.relayed_since);
+        relayed_since.retain(|&node, _| SharedAdvice(cx.directory.path_word(node)).get().is_detour());
+        for channel in self.channels.values_mut().filter(|channel| !channel.is_stuck()) {
+            let Some(open) = channel.connection.as_mut().filter(|open| open.path.is_relayed()) else {
+                continue;
+            };
+            let since = relayed_since.entry(cx.directory.node_of(channel.route.peer)).or_insert(cx.running);
+            if open.tried_at == open.opened_at
+                && cx.running >= *since + cx.advice(channel.route.peer).get().return_delay()
+            {
+                open.tried_at = open.tried_at.min(std::mem::replace(since, cx.running));
+            }
         }
     }
 

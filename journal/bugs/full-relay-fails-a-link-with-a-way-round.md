@@ -1,0 +1,13 @@
+# A broken link with a way round ended the job when its relay was full
+
+Found by a model that wrote none of the code, testing detours. Case: `full_relay_fails_a_link_with_a_way_round`.
+
+**How it showed.** With nodes of 32, 32 and 1 ranks, 1,024 busy channels needed a relay that holds 553.
+
+**Cause.** Only idle tunnels made way, so the other channels starved for 7.5 s.
+
+**Fix.** Tunnels take turns of 2 s. A relay that has no room says so, if it reaches the peer's node, and that excuses the wait. That alone held in simulation, but not among real processes: so busy a relay takes seconds for a trial. So a wait is also excused while the relay is slow and brings other data from the same node, and a turn lasts until a handshake has passed.
+
+**Test.** `busy_channels_take_turns_at_a_full_relay` in [detours.rs](../../crates/transport/src/channel/tests/detours.rs). No test but the case has a slow relay.
+
+**Cost.** A channel that is broken even by way of a full relay is reported only once the relay has room.
