@@ -73,7 +73,7 @@ ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_ext.mod
 PICKED_MODULES := $(foreach name,$(MODULE_FORMS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
-FORTRAN_FLAGS := -fplugin=$${prefix}/lib/shoal/shoal_gfortran.so
+FORTRAN_FLAGS := -fplugin=$${prefix}/lib/shoal/shoal_gfortran_pc.so
 endif
 
 define install_tree
@@ -88,6 +88,7 @@ define install_tree
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(MODULE_FORMS))
 	@$(call put,$(RELEASE)/libshoal_gfortran.so,"$(1)/lib/shoal/shoal_gfortran.so")
+	@ln -sf shoal_gfortran.so "$(1)/lib/shoal/shoal_gfortran_pc.so"
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
 	@for name in $(PICKED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
@@ -110,7 +111,7 @@ endef
 
 .PHONY: mount-tests calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
-.PHONY: mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
+.PHONY: status-rule mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -413,6 +414,9 @@ aborts: all
 
 hundred-faults: all
 	$(CARGO) test --locked -p shoal-tests --test suite joining:: -- --ignored --test-threads 1 --nocapture
+
+status-rule: all hydra open-mpi
+	$(CARGO) test --locked -p shoal-tests --test suite status_rule:: -- --ignored --nocapture
 
 mishaps: all
 	$(CARGO) test --locked -p shoal-tests --test suite mishaps:: -- --ignored --nocapture
