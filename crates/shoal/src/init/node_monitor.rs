@@ -110,8 +110,11 @@ pub fn attend(lever: Option<Lever>) -> io::Result<()> {
     let is_job_lost = loop {
         let Some(pid) = node.living_pid() else {
             // To try again may take minutes, for which the launcher is not to wait.
-            node.announce_end(|_| {
-                !node.is_job_lost() && !has_outlived_slurms_task() && release_output().is_ok()
+            node.announce_end(|unheard| {
+                !unheard.was_answered
+                    && !node.is_job_lost()
+                    && !has_outlived_slurms_task()
+                    && release_output().is_ok()
             })?;
             break node.is_job_lost();
         };

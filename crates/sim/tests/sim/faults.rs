@@ -224,6 +224,13 @@ fn a_pause_does_not_put_off_the_error_for_a_node_that_loses_large_packets() {
     all_pass(5_500_610_122_565, 1);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "after it was due")]
+fn an_error_is_in_time_with_three_bad_links_among_four_nodes() {
+    all_pass(5_500_730_083_984, 1);
+}
+
 #[test]
 fn a_node_with_one_good_link_or_back_late_from_a_short_outage_is_kept() {
     for seed in [5_500_610_077_168, 5_500_610_279_070, 9_000_610_113_390, 9_000_730_048_391] {

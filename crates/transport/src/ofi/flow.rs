@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
 use super::Context;
 use super::device::{Device, Direction, Message};
-use super::limits::{LANES, LAST_WORDS_TIME, LINGER_TIME, SENDS};
+use super::limits::{ANSWER_TIME, LANES, LAST_WORDS_TIME, LINGER_TIME, SENDS};
 use super::note::{Kind, NOTE_BYTES, Note};
 use super::receipts::Receipts;
 use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
@@ -72,6 +72,8 @@ pub struct Flow {
     /// The part of a note that has come.
     note: Vec<u8>,
     receipts: Receipts,
+    /// When the last query left.
+    asked_at: Option<Duration>,
     /// In the order of their positions.
     arrived: VecDeque<Arrived>,
     /// The sends that have not completed, and their bytes.
@@ -99,6 +101,7 @@ impl Flow {
             watch: None,
             note: Vec::new(),
             receipts: Receipts::default(),
+            asked_at: None,
             arrived: VecDeque::new(),
             sends: 0,
             sending_bytes: 0,
@@ -386,7 +389,12 @@ impl Flow {
     }
 
     pub fn receipt(&mut self, cx: &mut Context) -> Receipt {
-        let tcp = cx.tcp.receipt(&mut self.socket);
+        let (mut tcp, now) = (cx.tcp.receipt(&mut self.socket), monotonic_time());
+        // A host delays its acknowledgement. A caller that always looks just after a query would never find that taken.
+        let is_clear = tcp.undelivered_bytes == 0;
+        if !self.writes_tcp() && self.asked_at.is_some_and(|time| now < time + ANSWER_TIME) {
+            tcp.undelivered_bytes = tcp.undelivered_bytes.saturating_sub(NOTE_BYTES);
+        }
         let (receipt, should_ask) = match self.outlet {
             Outlet::Hello { .. } | Outlet::Tcp => return tcp,
             // The query stands in for the probe that the channel cannot write yet.
@@ -398,14 +406,15 @@ impl Flow {
             }
             Outlet::Fabric { .. } => {
                 self.judge_refusal(cx);
-                let receipt = self.receipts.receipt(tcp, monotonic_time());
+                let receipt = self.receipts.receipt(tcp, now);
                 if self.receipts.is_starved() {
                     cx.note_wait(self.lane, Direction::In);
                 }
                 (receipt, receipt.undelivered_bytes > 0)
             }
         };
-        if should_ask && tcp.undelivered_bytes == 0 {
+        if should_ask && is_clear {
+            self.asked_at = Some(now);
             self.report(cx, Kind::Query);
         }
         receipt
