@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 
 use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
+use crate::error::Cause;
 use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
@@ -291,11 +291,6 @@ impl<F: Fabric> Engine<F> {
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
         }
-        if comms.iter().any(|id| *id != CommId::NONE && is_stray(id)) {
-            let failure =
-                Failure { cause: link_fault(is_damaged), culprit: peer, witness: self.worker.config.me };
-            self.worker.requests.losses.give_up(peer, failure);
-        }
         self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
             comms.contains(&comm.peer_table.id)
                 || comm.is_held_up_by(worker, rank)
@@ -360,6 +355,7 @@ impl<F: Fabric> Engine<F> {
         self.end_calls_without_quorum();
         self.judge_abandoned_agreements();
         self.report_if_done();
+        self.end_finalizing_if_due();
         let is_needed = waits != Waits::default() || self.is_asked();
         // Once the job has finished, other nodes exit and refuse connections.
         if is_needed && self.worker.config.timeouts && !self.worker.view.failure_log.is_finished {

@@ -111,7 +111,7 @@ pub fn attend(lever: Option<Lever>) -> io::Result<()> {
         let Some(pid) = node.living_pid() else {
             // To try again may take minutes, for which the launcher is not to wait.
             node.announce_end(|unheard| {
-                !unheard.was_answered
+                unheard.is_surprising()
                     && !node.is_job_lost()
                     && !has_outlived_slurms_task()
                     && release_output().is_ok()
