@@ -8,4 +8,4 @@ Case: `status_calls_a_node_behind_a_detour_silent`. Found by a model that wrote 
 
 **Fix.** It asks a node that answers whether that has heard the silent one in the last 2 s. If so, it says that the node cannot be asked from this machine. `shoal suspend-timeouts` must still be run on another.
 
-**Test.** `test_status_does_not_blame_a_host_that_only_it_cannot_reach`, in `tests/network/test_losses.py`. It fails without the fix.
+**Test.** `test_status_does_not_blame_a_host_that_only_it_cannot_reach`, in `tests/network/test_losses.py`. It repeats the case, and was run only with the fix.

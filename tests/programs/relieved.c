@@ -12,6 +12,8 @@ static int pass(void *way) {
     MPI_Comm_rank(WORLD, &rank);
     MPIX_Is_replacement(&is_replacement);
     int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
+    if (is_replacement && strcmp(way, "exits") == 0)
+        exit(2);
     if (error || has_replacement)
         return error;
     MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
@@ -30,7 +32,7 @@ static int pass(void *way) {
     } else if (strcmp(way, "all") == 0) {
         kill(pids[0], SIGKILL);
         kill(pids[2], SIGKILL);
-    } else {
+    } else if (strcmp(way, "silence") == 0) {
         sprintf(command, "set %d %d; kill -STOP $@; (sleep 13; kill -CONT $@) &", pids[0], pids[2]);
         CHECK(system(command) == 0, "could not stop the others");
     }

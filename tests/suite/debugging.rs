@@ -209,3 +209,20 @@ subprocess.run([sys.argv[1], 'status', str(os.getpid())], stderr=subprocess.STDO
     let said = output(Command::new("python3").args(["-c", script]).arg(built("prefix/bin/shoal", "make")));
     assert!(said.contains("another build"), "{said}");
 }
+
+#[test]
+fn the_last_line_of_a_former_spare_gives_its_rank() {
+    let job = Program::fortran("relieved-g", "-g tests/programs/relieved.c").job("exits");
+    let run = job.layout("3x1").options("--spares 1").run();
+    assert!(run.stderr.contains("rank 1 exited at relieved.c"), "{run}");
+}
+
+#[test]
+fn a_host_whose_process_was_respawned_is_not_called_silent() {
+    let job = troubled("stoppable", "3x1")
+        .options("--spares 1 --respawn --fault kill:rank=3@1s")
+        .start("have joined");
+    sleep(Duration::from_secs(2));
+    let screen = shoal("status", &job);
+    assert!(screen.contains("rank 3 (node3") && !screen.contains("SILENT"), "{screen}");
+}

@@ -150,7 +150,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     let mut with_the_failed = Sample { sightings: last.sightings.clone(), ..*last };
     sampler.explain_silence(asker, &mut with_the_failed);
     let groups = groups::of(last, asker);
-    let findings = Findings {
+    let mut findings = Findings {
         deadlock: deadlock::of(last, &groups, asker),
         groups,
         ranks: activity::of(&with_the_failed, directory.processes()),
@@ -158,6 +158,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
         lossy_link: losses::of(&samples, directory),
         nodes: nodes::of(directory, [&samples[0], last], &links),
     };
+    nodes::drop_replaced(&mut findings.nodes, &with_the_failed);
     let verdict = verdict::of(&findings, directory);
     Status {
         verdict,

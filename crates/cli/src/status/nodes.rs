@@ -1,7 +1,9 @@
 //! Each node's traffic and link.
 
+use std::collections::HashSet;
+
 use serde::Serialize;
-use shoal::diagnose::status::Sighting;
+use shoal::diagnose::status::{Health, Sighting};
 use shoal::directory::Directory;
 use shoal_plan::Rank;
 use shoal_report::links::{Links, Speed};
@@ -27,6 +29,14 @@ pub struct Node {
     pub is_link_judged: bool,
     /// What is wrong with the link, if it is slow.
     pub link_fault: Option<String>,
+}
+
+/// Leaves out each node that has failed if its host answers for another, as it does after a respawn.
+pub fn drop_replaced(nodes: &mut Vec<Node>, sample: &Sample) {
+    let hosts: HashSet<_> =
+        nodes.iter().filter(|node| !node.is_silent).map(|node| node.name.clone()).collect();
+    let is_gone = |&rank: &Rank| sample.sightings[rank].as_ref().is_some_and(|it| it.health == Health::Gone);
+    nodes.retain(|node| !(hosts.contains(&node.name) && node.ranks.0.iter().all(is_gone)));
 }
 
 /// The silent first, then those with slow links from the worst, and then the busiest.

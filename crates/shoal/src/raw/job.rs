@@ -54,7 +54,9 @@ impl Job {
         let measured = joined.machine;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
-        last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process);
+        let speak_as =
+            |rank| last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process, rank);
+        speak_as(process);
         ending::watch(&runtime, process, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
@@ -88,6 +90,7 @@ impl Job {
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
+        speak_as(world.rank());
         Ok((Self { runtime, process, node_name, is_replacement, program }, world, alone))
     }
 

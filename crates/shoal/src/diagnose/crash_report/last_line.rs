@@ -6,25 +6,26 @@ use std::sync::Mutex;
 
 use shoal_engine::Process;
 use shoal_os::exit;
+use shoal_plan::Rank;
 
 use super::lease::{Leases, Right};
 use super::limits::SAID_TIME;
 use crate::diagnose::CallSite;
 use crate::progress::report;
 
-/// Empty once the process has left the job.
-static SPEAKER: Mutex<Option<(Leases, Process)>> = Mutex::new(None);
+/// The process, and its rank in the world. Empty once it has left the job.
+static SPEAKER: Mutex<Option<(Leases, Process, Rank)>> = Mutex::new(None);
 
-pub fn prepare(leases: Leases, me: Process) {
+pub fn prepare(leases: Leases, me: Process, rank: Rank) {
     if let Ok(mut speaker) = SPEAKER.lock() {
-        *speaker = Some((leases, me));
+        *speaker = Some((leases, me, rank));
     }
 }
 
 /// This process's rank, if it is its node's first to ask. It takes no lock that it would have to wait for.
 pub fn claim_last_line() -> Option<Process> {
-    let (leases, me) = SPEAKER.try_lock().ok()?.take()?;
-    leases.take(Right::LastLine, me, SAID_TIME).then_some(me)
+    let (leases, me, rank) = SPEAKER.try_lock().ok()?.take()?;
+    leases.take(Right::LastLine, me, SAID_TIME).then_some(rank)
 }
 
 pub fn warn_at_finalize(mistake: &str) {
