@@ -202,6 +202,8 @@ pub(crate) const POLLED_SOURCES: usize = table(4, 1);
 /// Nonblocking probes that go on for this long are watched between calls too, until they pause for [`SEARCH_PAUSE`].
 pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
 pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
+/// Probes that are further apart than this could not have their error within 10 s in any case.
+pub(crate) const PROBE_GAP: Duration = Duration::from_millis(2600);
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// A rebuild that was slow to be decided waits for its spares only until it has taken this long, but for at least
@@ -213,6 +215,8 @@ pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
 /// How many queued agrees may be decided with the first. A packet carries their flags twice, in up to 10 bytes each.
 pub(crate) const FOLLOWERS: usize = 31;
+/// Finalizing lasts this long before it fails for a silence. After an outage, data may pass before any heartbeat has.
+pub(crate) const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
 /// How long a rank that has missed an agreement's result waits to hear that all have, before it leaves the job.
 pub(crate) const WITNESS_WAIT: Duration = Duration::from_secs(8);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
