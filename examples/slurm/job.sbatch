@@ -25,7 +25,7 @@ if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || rm -f "$SHOAL_JOIN_DIR/ticket"
 fi
 mkdir -p "$SHOAL_CHECKPOINT_DIR" || exit
-trap '{ kill "$watch"; rmdir "$SHOAL_CHECKPOINT_DIR"; } 2> /dev/null' EXIT
+trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT
 
 # With --no-kill, Slurm 22.05 only drops that node from the job. So a few others watch for that, and ask.
 # shellcheck disable=SC2016 # Each watcher expands it.
@@ -40,7 +40,7 @@ while :; do
 done'
 watchers=$((SLURM_JOB_NUM_NODES < 3 ? SLURM_JOB_NUM_NODES : 3))
 watch() {
-    [ -z "$watch" ] || kill "$watch" 2> /dev/null
+    [ "$watch" ] && kill -0 "$watch" 2> /dev/null && return
     srun --export=ALL --mpi=none --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=$watchers --ntasks=$watchers --ntasks-per-node=1 \
         sh -c "$watcher" watcher "$SLURMD_NODENAME" > /dev/null 2>&1 &
     watch=$!

@@ -8,6 +8,6 @@ Cases: `mpich_program_hangs_after_a_rank_stops`.
 
 **Cause.** An exit in start-up did not count as unfinalized, and for another library's program start-up never ends.
 
-**Fix.** It counts, unless the job was asked to end. To count it only after a barrier of PMI's did not help, since MPICH passes none on one node.
+**Fix.** It counts, unless the program is Shoal's or the job was asked to end. To count it only after a barrier of PMI's did not help, since MPICH passes none on one node.
 
 **Test.** `a_rank_of_another_library_that_exits_with_0_unfinalized_ends_the_job` in [faults.rs](../../crates/cli/tests/launcher/faults.rs).

@@ -63,6 +63,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// How often a proxy looks whether a program that runs under a wrapper has been stopped.
 pub const WRAPPED_POLL: Duration = Duration::from_secs(2);
 
+/// The least time between two searches for filters. Each reads all of `/proc`, so a burst of signals would hold up later orders.
+pub const FILTER_SEARCH_PAUSE: Duration = Duration::from_secs(1);
+
 /// An injected pause of up to this is well short of the silence for which a rank is left out.
 pub const HARMLESS_PAUSE: Duration = Duration::from_secs(4);
 

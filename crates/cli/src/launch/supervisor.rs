@@ -64,6 +64,8 @@ pub struct Supervisor<'job> {
     unfinished: usize,
     /// Whether Shoal's start-up is over. For other programs it never is.
     has_started: bool,
+    /// Whether a rank has put one of Shoal's keys.
+    is_shoals: bool,
     /// When an abort that a member began ends the job here, and with which status. Ranks that have heard of it end sooner.
     abort: Option<(Instant, u8)>,
     clock: Clock,
@@ -126,6 +128,7 @@ impl<'job> Supervisor<'job> {
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
+            is_shoals: false,
             abort: None,
             clock: Clock::start(),
             stalled_for: None,
@@ -517,6 +520,7 @@ impl<'job> Supervisor<'job> {
 
     fn release(&mut self, news: Pairs) {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
+        self.is_shoals |= news.iter().any(|(key, _)| key.starts_with("shoal-"));
         self.barrier = Barrier::default();
         self.tree.send_down(&Note::Release(news.clone()));
         self.proxies.order_all(&Order::Release(news));
@@ -531,7 +535,7 @@ impl<'job> Supervisor<'job> {
     fn bury(&mut self, rank: Rank, ending: Ending) {
         let ending = match ending {
             // The launcher cannot see when the start-up of another library's program is over.
-            Ending::Unfinalized(0) if self.request_to_end.is_none() => ending,
+            Ending::Unfinalized(0) if !self.is_shoals && self.request_to_end.is_none() => ending,
             // It never came out of `MPI_Init`.
             Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
             ending => ending,

@@ -32,8 +32,8 @@ use super::Program;
 use super::clock::Clock;
 use super::family::{self, Process};
 use super::limits::{
-    HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES, RECEIPT_BYTES, TICK,
-    UNHEARD_NOTICE,
+    FILTER_SEARCH_PAUSE, HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES,
+    RECEIPT_BYTES, TICK, UNHEARD_NOTICE,
 };
 use super::wire::{self, Assignment, Ending, Order, Pace, Report, Statement, Stream};
 
@@ -76,6 +76,7 @@ struct Proxy {
     has_reported_suspension: bool,
     /// The processes that were reading a pipe when a signal came.
     filters: HashSet<Pid>,
+    next_search: Instant,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
 }
@@ -148,6 +149,7 @@ impl Proxy {
             is_suspended: false,
             has_reported_suspension: false,
             filters: HashSet::new(),
+            next_search: Instant::now(),
             lingering: None,
         })
     }
@@ -244,8 +246,7 @@ impl Proxy {
             Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
             Order::SignalAll(signal) => {
                 self.is_suspended = signal == SIGSTOP;
-                self.filters
-                    .extend(family::descendants().iter().filter(|it| it.is_filter()).map(|it| it.pid));
+                self.find_filters();
                 self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
@@ -265,6 +266,13 @@ impl Proxy {
             }
         }
         Ok(())
+    }
+
+    fn find_filters(&mut self) {
+        if self.next_search <= Instant::now() {
+            self.filters.extend(family::descendants().iter().filter(|it| it.is_filter()).map(|it| it.pid));
+            self.next_search = Instant::now() + FILTER_SEARCH_PAUSE;
+        }
     }
 
     fn pass_on_due(&mut self) {
