@@ -8,6 +8,11 @@ Cases: `second_program_under_pmix_reads_stale_records`.
 
 **Cause.** PMIx keeps a job's keys, and the second program did not put all of them again.
 
-**Fix.** Each key but the secret's ends with a tag that is made from the secret.
+**What failed.** A tag on each key, made from the secret, let the case pass. But three loops of 150 programs then all failed within 31 programs, with records that were missing
+or lacked a rank. So a later program's fences do not seem to wait for every task.
 
-**Test.** `a_tasks_second_program_reads_nothing_of_its_first` in [pmix.rs](../../tests/suite/pmix.rs).
+**Fix.** `MPI_Init` refuses a second program, and says why.
+
+**Test.** `a_tasks_second_program_is_refused` in [pmix.rs](../../tests/suite/pmix.rs).
+
+**Cost.** Such scripts, which worked by chance, need one launch for each program.

@@ -54,22 +54,15 @@ fn a_library_that_cannot_be_loaded_is_one_line() {
     assert!(run.stderr.contains("libpmix.so.2") && run.stderr.contains("--mpi=pmi2"), "{run}");
 }
 
-/// The rank that comes first leads its node.
 #[test]
-fn a_tasks_second_program_reads_nothing_of_its_first() {
+fn a_tasks_second_program_is_refused() {
     let script = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(
-        &script,
-        r#"for first in 3 0 2 0 1 0; do [ $PMIX_RANK = $first ] || sleep 0.5; "$@" || exit; done"#,
-    )
-    .unwrap();
-    let arguments = format!(
-        "{} {} ragged 100000",
-        script.path().display(),
-        Program::test("collectives").path().display()
-    );
-    let run = Program::at("/bin/sh").job(&arguments).run_under_open_mpi("", 4);
-    assert!(run.status.success() && run.stdout.matches("of 4 passed").count() == 24, "{run}");
+    std::fs::write(&script, r#""$@" && exec "$@""#).unwrap();
+    let arguments =
+        format!("{} {} ragged 100", script.path().display(), Program::test("collectives").path().display());
+    let run = Program::at("/bin/sh").job(&arguments).run_under_open_mpi("", 2);
+    assert_eq!(run.stdout.matches("of 2 passed").count(), 2, "{run}");
+    assert!(!run.status.success() && run.stderr.contains("a second MPI program"), "{run}");
 }
 
 #[test]

@@ -55,8 +55,6 @@ pub trait Bootstrap: AsFd + Send {
     fn read_ahead(&mut self, _prefix: &str) -> Result<(), Error> {
         Ok(())
     }
-    /// From now on every key but one is this program's own. PMIx still has those of any earlier program of the same tasks.
-    fn tag_keys(&mut self, _tag: &str, _but: &'static str) {}
     /// Whether this is PMIx, whose [`get`](Self::get) must be given the right owner.
     fn is_pmix(&self) -> bool {
         false

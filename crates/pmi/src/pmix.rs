@@ -26,8 +26,6 @@ pub struct Client {
     deadline: Instant,
     size: usize,
     namespace: String,
-    /// What each key ends with, and the key that does not.
-    tag: (String, &'static str),
     fence: Option<Call<()>>,
     /// The thread of the latest fence holds the other end.
     fence_end: Checked,
@@ -60,22 +58,7 @@ impl Client {
             return Err(Error::Misplaced(rank, size));
         }
         let (namespace, fence_end) = (session.namespace(), Checked::new(UnixStream::pair()?.0.into()));
-        Ok(Self {
-            library,
-            session,
-            is_connected: true,
-            deadline,
-            size,
-            namespace,
-            tag: Default::default(),
-            fence: None,
-            fence_end,
-        })
-    }
-
-    fn tagged(&self, key: &str) -> String {
-        let (tag, untagged) = &self.tag;
-        if key == *untagged { key.into() } else { format!("{key}{tag}") }
+        Ok(Self { library, session, is_connected: true, deadline, size, namespace, fence: None, fence_end })
     }
 
     fn call<T: Send + 'static>(
@@ -105,17 +88,13 @@ impl Bootstrap for Client {
     }
 
     fn put(&mut self, key: &str, value: &str) -> Result<(), Error> {
-        let (key, value) = (self.tagged(key), value.to_owned());
+        let (key, value) = (key.to_owned(), value.to_owned());
         self.call(move |session| session.put(&key, &value))
     }
 
     fn get(&mut self, owner: usize, key: &str) -> Result<String, Error> {
-        let key = self.tagged(key);
+        let key = key.to_owned();
         self.call(move |session| session.get(owner as u32, &key))
-    }
-
-    fn tag_keys(&mut self, tag: &str, but: &'static str) {
-        self.tag = (format!("-{tag}"), but);
     }
 
     fn is_pmix(&self) -> bool {

@@ -79,6 +79,11 @@ pub enum StartupError {
     OldExcuses(PathBuf),
     #[error("SHOAL_JOIN and SHOAL_JOIN_DIR need a launcher, such as `shoal run`")]
     JoinWithoutLauncher,
+    /// These tasks have run an MPI program before.
+    #[error(
+        "under PMIx, a task cannot run a second MPI program; launch each by itself, or use Shoal's mpiexec"
+    )]
+    SecondProgram,
     #[error("the process that hosts this node's start-up has gone")]
     LeaderGone,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]

@@ -122,9 +122,11 @@ pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, Str
         pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
     pmi.fence()?;
-    let (secret, terms) = get_secret(pmi)?;
-    pmi.tag_keys(&BASE64.encode(&secret.mac("keys", &[])[..6]), SECRET_KEY);
-    Ok((secret, terms))
+    // PMIx keeps an earlier program's keys, and its fences no longer wait for a task that is between two programs.
+    if pmi.is_pmix() && pmi.get(0, shoal_pmi::STARTED_KEY).is_ok() {
+        return Err(StartupError::SecondProgram);
+    }
+    get_secret(pmi)
 }
 
 /// What [`share_secret`] has shared.
