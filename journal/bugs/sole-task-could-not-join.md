@@ -8,6 +8,6 @@ Cases: `sole_task_under_pmix_cannot_join`.
 
 **Cause.** A launcher's only task never connected.
 
-**Fix.** It does if it has a join directory.
+**Fix.** It does if it has a join directory. A program's libraries are noted before the launcher's PMIx is loaded, or it would seem another program.
 
 **Test.** `a_launchers_only_task_can_be_open_to_newcomers` in [pmix.rs](../../tests/suite/pmix.rs).

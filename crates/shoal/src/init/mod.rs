@@ -116,6 +116,9 @@ pub struct Joined {
 pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let timeout = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
     let deadline = Instant::now() + timeout;
+    if settings.spares > 0 || settings.join_directory.is_some() {
+        program::note_libraries();
+    }
     let mut pmi = launcher::find(deadline)?;
     if pmi.is_none() && settings.join_directory.is_some() {
         pmi = launcher::find_for_sole_task(deadline);

@@ -10,6 +10,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use shoal_engine::{Process, hash};
@@ -31,9 +32,16 @@ pub struct Fingerprint {
     pub by_inode: u64,
 }
 
+static LIBRARIES: LazyLock<u64> = LazyLock::new(|| hash(own_libraries::hashes()));
+
+/// Comes before a launcher's PMIx library is loaded, which is no part of the program.
+pub fn note_libraries() {
+    LazyLock::force(&LIBRARIES);
+}
+
 pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<Fingerprint, StartupError> {
     // An executable that may be run but not read is known by its name alone.
-    let code = (hash_executable().ok(), own_libraries::hashes(), read_scripts());
+    let code = (hash_executable().ok(), *LIBRARIES, read_scripts());
     let program = hash((code, name(), arguments(), pmi.program()?.or(settings.program).unwrap_or(0)));
     // Machines number a shared device differently, so that counts only where there is no time of birth.
     let inode = fs::metadata(".").ok().map(|it| (it.ino(), it.created().map_err(|_| it.dev())));
