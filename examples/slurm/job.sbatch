@@ -31,11 +31,9 @@ trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT
 # shellcheck disable=SC2016 # Each watcher expands it.
 watcher='trap "" HUP INT QUIT USR1 USR2 ALRM XCPU $(seq 34 64)
 trap "has_term=1" TERM
-while :; do
+until [ "$is_ending" ]; do
     sleep 10 & wait
-    if [ "$has_term" ] && running=$(squeue --noheader --jobs="$SLURM_JOB_ID" --states=running); then
-        [ "$running" ] || exit
-    fi
+    [ "$has_term" ] && running=$(squeue --noheader --jobs="$SLURM_JOB_ID" --states=running) && [ -z "$running" ] && is_ending=1
     sinfo --noheader --nodes="$1" --states=down --format=%N | grep -q . && exec scontrol requeue "$SLURM_JOB_ID"
 done'
 watchers=$((SLURM_JOB_NUM_NODES < 3 ? SLURM_JOB_NUM_NODES : 3))
