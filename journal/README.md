@@ -278,6 +278,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
 - [A full checkpoint disk ended a healthy job](bugs/full-checkpoint-disk-ends-job.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
+- [A broken link with a way round ended the job when its relay was full](bugs/full-relay-fails-a-link-with-a-way-round.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [gfortran 11 moved the wrong elements of `class(*)`](bugs/gfortran-11-moves-wrong-elements-of-class-star.md)
@@ -468,6 +469,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A transpose keeps copies of the slabs that arrive out of turn](bugs/slabs-out-of-turn.md)
 - [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
 - [A stalled checkpoint disk hid a crash](bugs/slow-checkpoint-disk-hides-a-crash.md)
+- [A link that was slow for a while cost RDMA for good](bugs/slow-link-costs-rdma-for-good.md)
+- [On libfabric, a slow link was taken for broken](bugs/slow-link-is-taken-for-broken-on-libfabric.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
 - [A signal was lost while Slurm's controller was away](bugs/slurm-controller-lost-a-signal.md)
@@ -531,6 +534,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Global Arrays did not compile with CMake](bugs/three-cmake-flags-break-global-arrays.md)
 - [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [After a replacement, two messages named the wrong thing](bugs/tools-misnamed-former-spares.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [`transpose(cells%salt)` sent the other components](bugs/transpose-of-a-component-sends-other-components.md)
 - [A run that was resumed twice left its first checkpoint](bugs/twice-resumed-run.md)
