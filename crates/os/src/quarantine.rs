@@ -143,9 +143,9 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
 
 /// For any handler of [`SIGNAL`]: goes into quarantine if another process has sent it. Returns whether one has.
 pub(crate) fn obey(info: &libc::siginfo_t) -> bool {
-    // SAFETY: this signal comes only from `tgkill`, which names its sender. A thread's `errno` is always there.
+    // SAFETY: a signal from `tgkill` names its sender, unlike one from a timer. A thread's `errno` is always there.
     unsafe {
-        if info.si_pid().cast_unsigned() == process::id() {
+        if info.si_code != libc::SI_TKILL || info.si_pid().cast_unsigned() == process::id() {
             return false;
         }
         let errno = *libc::__errno_location();
