@@ -217,6 +217,9 @@ pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
 pub(crate) const FOLLOWERS: usize = 31;
 /// Finalizing lasts this long before it fails for a silence. After an outage, data may pass before any heartbeat has.
 pub(crate) const HEARTBEAT_WAIT: Duration = Duration::from_millis(2500);
+
+/// The same for calls on a window. It comes on top of the silence, so it must leave room within the promised 10 s.
+pub(crate) const WINDOW_HEARTBEAT_WAIT: Duration = Duration::from_millis(1500);
 /// How long a rank that has missed an agreement's result waits to hear that all have, before it leaves the job.
 pub(crate) const WITNESS_WAIT: Duration = Duration::from_secs(8);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.

@@ -22,6 +22,7 @@ use self::origin::Origin;
 pub use self::origin::Sequel;
 use crate::comm::Comm;
 use crate::error::Cause;
+use crate::limits::WINDOW_HEARTBEAT_WAIT;
 use crate::p2p::Pattern;
 use crate::worker::Worker;
 use crate::{At, Buffer, CommId, Engine, Error, Fabric, Request, SendMode, Tag};
@@ -184,7 +185,12 @@ impl<F: Fabric> Engine<F> {
         if !self.worker.view.silent.is_empty()
             && let Some(rank) = self.first_silent(self.group(id)).and_then(|it| self.group(id).rank_of(it))
         {
-            self.with_comm(id, |comm, worker| comm.lose_link(worker, rank, Cause::LinkDown));
+            let now = self.worker.fabric.now();
+            if now >= *self.window_silent_since.get_or_insert(now) + WINDOW_HEARTBEAT_WAIT {
+                self.with_comm(id, |comm, worker| comm.lose_link(worker, rank, Cause::LinkDown));
+            }
+        } else if self.worker.view.silent.is_empty() {
+            self.window_silent_since = None;
         }
     }
 

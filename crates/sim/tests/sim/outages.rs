@@ -243,3 +243,29 @@ fn spares_that_are_cut_off_stay_until_the_deadline_and_both_sides_say_so() {
         assert!(last.contains(last_words) && has_ended.get(), "{last}");
     }
 }
+
+#[test]
+fn a_window_outlives_a_silence_that_ends_just_after_the_first_call() {
+    for heals in [true, false] {
+        let is_intact = Cell::new(None);
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(15 * SECOND).await;
+            for _ in 0..10 {
+                caller.with(|engine| {
+                    engine.progress(shoal_engine::Sources::All);
+                    engine.watch_window(world);
+                });
+                caller.compute(SECOND / 2).await;
+            }
+            is_intact.set(Some(caller.with(|engine| engine.check_window(world, "a lock")).is_ok()));
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);
+        for (at, is_cut) in [(3 * SECOND, true), (15 * SECOND + SECOND / 10, !heals)] {
+            while simulation.step(at) {}
+            simulation.set_cut(0, 1, is_cut);
+        }
+        while simulation.step(25 * SECOND) {}
+        assert_eq!(is_intact.get(), Some(heals));
+    }
+}
