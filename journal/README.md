@@ -562,6 +562,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
+- [`MPI_Finalize` sent the program a SIGCHLD](bugs/witness-caused-a-sigchld.md)
+- [A witness kept a program's own filter open](bugs/witness-held-a-filter-open.md)
+- [A pipeline of ksh93 hid a crash](bugs/witness-missed-a-ksh-pipeline.md)
 - [A machine that woke after its job had failed ran on for ten minutes](bugs/woken-machine-outlasted-its-job.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)

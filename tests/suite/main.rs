@@ -66,6 +66,7 @@ mod unwound;
 mod user_operations;
 mod window_completion;
 mod windows;
+mod witnesses;
 
 use std::process::Command;
 

@@ -153,6 +153,17 @@ pub fn die_with_parent(command: &mut Command) {
 /// for a remote login, and runs the user's `.bashrc`.
 pub const NESTED_SHELL: (&str, &str) = ("SHLVL", "1");
 
+unsafe extern "C" {
+    /// ThreadSanitizer wraps `clone`, and takes it for a fork.
+    pub(crate) fn __clone(
+        run: extern "C" fn(*mut c_void) -> c_int,
+        stack: *mut c_void,
+        flags: c_int,
+        with: *mut c_void,
+        ...
+    ) -> c_int;
+}
+
 /// Runs a script of the shell under this name, and waits for it. It has a session of its own, none of the caller's settings,
 /// all signals blocked, and no descriptors but its standard input and output.
 /// No tracer follows it, which `posix_spawn` has no way to ask.
@@ -180,16 +191,6 @@ pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: Borrowed
             libc::syscall(libc::SYS_execve, c"/bin/sh".as_ptr(), words.as_ptr(), settings.as_ptr());
         }
         1
-    }
-    unsafe extern "C" {
-        /// ThreadSanitizer wraps `clone`, and takes it for a fork.
-        fn __clone(
-            run: extern "C" fn(*mut c_void) -> c_int,
-            stack: *mut c_void,
-            flags: c_int,
-            with: *mut c_void,
-            ...
-        ) -> c_int;
     }
     let standard = [inherited(input.as_raw_fd())?, inherited(output.as_raw_fd())?];
     let open = fs::read_dir("/proc/self/fd")?.flatten();

@@ -46,6 +46,7 @@ mod token;
 mod transfer;
 pub mod unbuffering;
 mod uncached;
+pub mod unnoticed;
 pub mod unwinding;
 
 pub use biased::{BiasedGuard, BiasedMutex};

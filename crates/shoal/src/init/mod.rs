@@ -31,6 +31,7 @@ mod limits;
 mod modex;
 mod node_leader;
 pub mod node_monitor;
+mod outlet;
 mod program;
 mod records;
 mod sample;

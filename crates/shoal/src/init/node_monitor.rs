@@ -19,12 +19,12 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open, test_kill_process};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use shoal_os::launch::{keep_from_children, status_of};
-use shoal_os::process::with_signals_blocked;
+use shoal_os::unnoticed;
 use shoal_transport::control::Unheard;
 
-use super::handover;
 use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
 use super::task::{Lever, stat_field};
+use super::{handover, outlet};
 
 /// Starts a node monitor, with whatever `hand_over` has sent on the socket that it is given.
 pub(super) fn summon(
@@ -66,11 +66,13 @@ fn start(
     command.args(["witness", "--detach"]).args(option).env_remove("LD_PRELOAD").current_dir("/").stdin(input);
     match lever {
         // Neither a pipeline nor `mpirun` ends while the monitor has the rank's output open.
-        Some(lever) => command.arg("--lever").arg(lever.word()),
+        Some(lever) => {
+            command.arg("--lever").arg(lever.word()).stdout(outlet::share(1)).stderr(outlet::share(2))
+        }
         None => command.stdout(Stdio::null()).stderr(Stdio::null()),
     };
     // It must outlive any signal that the ranks may.
-    with_signals_blocked(|| command.spawn())?.wait().map(drop)
+    unnoticed::run(&mut command)
 }
 
 /// `PREFIX/bin/shoal`, if `process` has the library in `PREFIX/lib`, and has it at any address that is given.

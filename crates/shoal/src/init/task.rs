@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use shoal_os::process::lineage;
 
 use super::limits::FAILURE_GRACE;
+use super::outlet;
 
 const DAEMONS: [&str; 4] = ["slurmstepd", "hydra_pmi_proxy", "prterun", "prted"];
 
@@ -105,9 +106,7 @@ fn may_overlook_signals(daemon: &str, name: &str) -> bool {
 }
 
 fn is_piped_within(task: &str) -> bool {
-    let file = |process: &str, number: u8| fs::read_link(format!("/proc/{process}/fd/{number}")).ok();
-    let mut streams = [1, 2].into_iter().filter_map(|number| file("self", number).zip(file(task, number)));
-    streams.any(|(own, tasks)| own != tasks && own.as_os_str().as_encoded_bytes().starts_with(b"pipe:"))
+    [1, 2].into_iter().any(|stream| outlet::is_other_pipe(stream, task))
 }
 
 /// False if another launcher stands between that process and this one.
