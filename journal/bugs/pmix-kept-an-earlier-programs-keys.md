@@ -11,7 +11,7 @@ Cases: `second_program_under_pmix_reads_stale_records`.
 **What failed.** A tag on each key, made from the secret, let the case pass. But three loops of 150 programs then all failed within 31 programs, with records that were missing
 or lacked a rank. So a later program's fences do not seem to wait for every task.
 
-**Fix.** `MPI_Init` refuses a second program, and says why.
+**Fix.** `MPI_Init` refuses a second program, and says why. It looks before its first fence. When it looked after that, 3 runs of 954 on crowded cores hung, and now none of 1,281 did.
 
 **Test.** `a_tasks_second_program_is_refused` in [pmix.rs](../../tests/suite/pmix.rs).
 

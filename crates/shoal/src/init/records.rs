@@ -117,15 +117,16 @@ pub fn open_hello(secret: &Secret, hello: &[u8]) -> Option<Resident> {
 
 /// Gives every process the secret that rank 0 draws, and rank 0's `terms`. It takes one barrier.
 pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, String), StartupError> {
+    // PMIx keeps an earlier program's keys, and its fences no longer wait for a task that is between two programs.
+    // One may also never end, so this comes first.
+    if pmi.is_pmix() && pmi.get(0, shoal_pmi::STARTED_KEY).is_ok() {
+        return Err(StartupError::SecondProgram);
+    }
     if pmi.rank() == 0 {
         let (secret, terms) = (BASE64.encode(Secret::random()?.expose()), BASE64.encode(terms));
         pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
     pmi.fence()?;
-    // PMIx keeps an earlier program's keys, and its fences no longer wait for a task that is between two programs.
-    if pmi.is_pmix() && pmi.get(0, shoal_pmi::STARTED_KEY).is_ok() {
-        return Err(StartupError::SecondProgram);
-    }
     get_secret(pmi)
 }
 
