@@ -561,7 +561,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
+- [`MPI_Win_test` can say no just after a barrier](bugs/win-test-after-a-barrier.md)
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
+- [A window failed for an outage that was over](bugs/window-fails-for-an-outage-that-is-over.md)
 - [`MPI_Finalize` sent the program a SIGCHLD](bugs/witness-caused-a-sigchld.md)
 - [A witness kept a program's own filter open](bugs/witness-held-a-filter-open.md)
 - [A pipeline of ksh93 hid a crash](bugs/witness-missed-a-ksh-pipeline.md)
