@@ -137,6 +137,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
 - [forecast](forecast.md): the main job at full size, simulated.
 - [real-machines](real-machines.md): speed and faults off the emulator.
+- [changed-tests](changed-tests.md): independent verdicts on the tests that changed since the last release.
 - [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
 
