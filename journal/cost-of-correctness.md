@@ -16,3 +16,6 @@ The first three rows are from `shoal bench main --layout 4x4 --steps 50000`. The
 | Exchanging 256 KiB with another node (us) | 329 (221 to 347) | 334 (232 to 381) |
 
 The agreement lost its quick path. A commit now lists the open files, and a close always syncs. In the other rows the ranges overlap.
+
+Overflow checks alone were timed in the same way, with eight alternating runs of 150,000 steps at 791eab84. The allreduce took 13.7 us both without them (12.2 to 14.7)
+and with them (13.2 to 14.5). The transpose took 47.0 ms without (44.7 to 48.5) and 48.2 with (45.4 to 50.5). So they stay on.
