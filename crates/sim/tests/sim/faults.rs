@@ -231,6 +231,13 @@ fn an_error_is_in_time_with_three_bad_links_among_four_nodes() {
     all_pass(5_500_730_083_984, 1);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "called shrink, but rank 3 called agree")]
+fn overlapping_votes_under_faults_end_in_no_mismatch() {
+    all_pass(4_000_860_007_054, 1);
+}
+
 #[test]
 fn a_node_with_one_good_link_or_back_late_from_a_short_outage_is_kept() {
     for seed in [5_500_610_077_168, 5_500_610_279_070, 9_000_610_113_390, 9_000_730_048_391] {
