@@ -703,6 +703,7 @@ impl<F: Fabric> Engine<F> {
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.worker.report.waits != Default::default()
+            || self.worker.report.stall.is_some()
             || self.comms.values().any(|comm| comm.needs_beats());
         is_watching.then(|| self.beat_at.saturating_sub(self.worker.clock))
     }

@@ -40,8 +40,8 @@ pub use comm::unmatched::{NearMiss, Unmatched};
 pub use engine::{DeferredGuards, Engine};
 pub use error::{Error, ErrorKind};
 pub use fabric::{
-    At, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory, Sources,
-    Staging, StagingClaim, Transfer, Transport,
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory,
+    Sources, Staging, StagingClaim, Transfer, Transport,
 };
 pub use fault::{Backlog, Membership, Samples};
 use in_place::Lifetime;

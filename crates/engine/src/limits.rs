@@ -164,6 +164,8 @@ pub const SILENCE: Duration = Duration::from_millis(7200);
 /// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
 /// is the better explanation where both apply.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
+/// A stalled collective on up to so many nodes has all links between them tested. On more, it has a ring of them.
+pub(crate) const FULLY_TESTED_NODES: usize = 9;
 /// How often each process shows its node that it is running.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
 /// How long the process that runs a node's agent may fail to do so before another takes over.

@@ -3,6 +3,8 @@
 //! The two sides share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one
 //! [`View`] for the whole node. So nothing is lost or repeated when another process takes the agent over.
 
+use std::time::Duration;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
@@ -46,6 +48,8 @@ pub(crate) struct Report {
     /// The agreements that the rank has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
+    /// While the rank waits or is waited for: the node to which it has longest [found no path](crate::Transport::longest_stall), and for how long.
+    pub stall: Option<(Node, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -243,6 +247,7 @@ pub(crate) struct Decision {
 pub(crate) struct View {
     pub failure_log: FailureLog,
     /// The processes that have not been heard of for [`SILENCE`](crate::limits::SILENCE), and have not failed.
+    /// Less is enough for one that was [stuck](crate::agent::status::Status::stuck) before.
     pub silent: RangeSet,
     /// The processes whose nodes have been unheard for so long that they may be deaf. It is empty while there is no error.
     pub distrusted: RangeSet,

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, LULL, QUIET, RETRACTION, RISING,
-    SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH,
-    WATCHED_ALLOWANCE,
+    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LISTED_STALL, LONGEST_GAP, LULL, QUIET, RETRACTION,
+    RISING, SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, STALL_AND_SILENCE, SUCCESSION, SUSPICION, TICK, WAKING,
+    WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals, admission};
@@ -270,6 +270,7 @@ impl FailureDetector {
         self.make_up_for_suspensions(job, clock);
         self.note_outage(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
+        let mut stalls = Vec::new();
         for (local, process) in job.own().enumerate() {
             if self.derived.failed.contains(process) {
                 continue;
@@ -278,6 +279,12 @@ impl FailureDetector {
             let is_quiet = job.timeouts && silence >= QUIET;
             if is_quiet {
                 quiet.push((local, silence));
+            }
+            if let Some((node, stall)) = reports[local].stall.filter(|it| it.0 < job.nodes()) {
+                // A stopped process no longer updates its report. The other node's silence is no news to anybody.
+                let total = stall + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
+                let is_news = self.status.stuck.contains(local) || stall >= self.silence(node, clock) + QUIET;
+                stalls.extend((stall >= LISTED_STALL && is_news).then_some((local, total)));
             }
             if reports[local].phase == Phase::Working {
                 work = work.min(if is_quiet { Work::after(job, silence) } else { Work::GoesOn });
@@ -299,6 +306,10 @@ impl FailureDetector {
         }
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
         let mut status = Status::new(own.counter, &quiet);
+        if let Some(longest) = stalls.iter().map(|it| it.1).max() {
+            status.stuck = stalls.iter().map(|it| it.0).collect();
+            status.stuck_at = own.counter.saturating_sub((millis(longest) / millis(TICK)) as u32);
+        }
         if work != Work::Done {
             status.finalizing = finalizing.into_iter().collect();
         }
@@ -616,6 +627,26 @@ impl FailureDetector {
             }
         }
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
+    }
+
+    /// The processes that are quiet, and have been [stuck](Status::stuck) or quiet for so long that an error is due.
+    pub fn silent_since_stuck(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let mut overdue = RangeSet::EMPTY;
+        for (node, heard) in self.heard.iter().enumerate() {
+            if let Some(status) =
+                heard.status.as_ref().filter(|it| it.version == heard.version && !it.stuck.is_empty())
+                && TICK * heard.counter.saturating_sub(status.stuck_at) + self.silence(node, clock)
+                    >= STALL_AND_SILENCE
+            {
+                let on = job.on(node);
+                overdue.add(&status.stuck.below(on.len()).map(|local| on.start + local).collect());
+            }
+        }
+        if overdue.is_empty() {
+            overdue
+        } else {
+            overdue.intersection(&self.silent(job, clock, QUIET + time_to_cross(job)))
+        }
     }
 
     /// The time that a node's quiet processes get to wake.

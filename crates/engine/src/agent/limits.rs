@@ -235,3 +235,13 @@ pub struct Rate {
 
 /// How long a sponsor keeps an application that is not repeated. A newcomer that has given up would waste a vacancy.
 pub const APPLICATION_LIFE: Duration = Duration::from_secs(2);
+
+/// A status lists a process that has found no path to a peer for this long. If the node is lost before that has spread,
+/// its silence alone still gives the error in time.
+pub const LISTED_STALL: Duration = Duration::from_millis(1600);
+
+/// A listed process that goes quiet counts as silent this long after it got stuck. One that ran would have reported the link by then.
+pub const STALL_AND_SILENCE: Duration = Duration::from_millis(8800);
+
+/// How far the start of a listed stall may seem to move without a new version. Channels, engine and agent each have their own tick.
+pub const STALL_SLACK_TICKS: u32 = 5;

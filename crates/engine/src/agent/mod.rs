@@ -459,7 +459,7 @@ impl Agent {
         let may_finalize = detector.is_nobody_working(job, *clock, SILENCE);
         let mut view = View {
             failure_log: detector.failure_log().clone(),
-            silent: detector.silent(job, *clock, SILENCE),
+            silent: detector.silent(job, *clock, SILENCE).union(&detector.silent_since_stuck(job, *clock)),
             distrusted: if errors.is_empty() { RangeSet::EMPTY } else { detector.distrusted(job, *clock) },
             errors,
             stall_queries: stall_queries.shown().to_vec(),

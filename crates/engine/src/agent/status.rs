@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{LISTED_SILENCES, QUIET, TICK, VERSIONS_PER_SERIES};
+use super::limits::{LISTED_SILENCES, QUIET, STALL_SLACK_TICKS, TICK, VERSIONS_PER_SERIES};
 use crate::range_set::RangeSet;
 
 /// One node's status. Processes are given by their index on the node, so that a set takes at most a bit for
@@ -25,6 +25,11 @@ pub struct Status {
     silences: Vec<u8>,
     /// The node has run for a while during each of those silences, and has had only short pauses.
     pub is_watched: bool,
+    /// The processes that find no path to a node that is heard. Only they know of that, so if they fall silent before they
+    /// have reported it, the others count from when it began.
+    pub stuck: RangeSet,
+    /// The counter of the heartbeat at which the first of them got stuck.
+    pub stuck_at: u32,
     /// The processes in `MPI_Finalize`, unless all are done.
     pub finalizing: RangeSet,
     /// How many of the node's spares had been recruited. One more recruit makes the heartbeat's word on work
@@ -53,6 +58,7 @@ impl Status {
 
     pub fn is_empty(&self) -> bool {
         self.quiet.is_empty()
+            && self.stuck.is_empty()
             && self.finalizing.is_empty()
             && self.recruits == 0
             && self.gateway.is_none()
@@ -73,7 +79,9 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
-            && (self.is_watched, self.is_void) == (fresh.is_watched, fresh.is_void);
+            && (self.is_watched, self.is_void) == (fresh.is_watched, fresh.is_void)
+            && self.stuck == fresh.stuck
+            && self.stuck_at.abs_diff(fresh.stuck_at) <= STALL_SLACK_TICKS;
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {

@@ -9,7 +9,7 @@ mod transport;
 pub use self::control::Control;
 pub use self::memory::{At, Memory};
 pub use self::shared_memory::{Counter, ExposedBuffer, Mapped, SharedMemory, Staging, StagingClaim};
-pub use self::transport::{Event, Sources, Transfer, Transport};
+pub use self::transport::{BrokenLink, Event, Sources, Transfer, Transport};
 
 /// A process's number in the job, spares included. It never changes and is never reused.
 pub type Process = usize;

@@ -147,6 +147,16 @@ macro_rules! plain_answers {
     (note_received) => {
         fn note_received(&mut self, _peer: $crate::Process, _picks: &dyn Fn(&$crate::wire::Header) -> bool) {}
     };
+    (test_links) => {
+        fn test_links(&mut self, _peers: &[$crate::Process]) -> Vec<$crate::BrokenLink> {
+            Vec::new()
+        }
+    };
+    (longest_stall) => {
+        fn longest_stall(&self) -> Option<($crate::Process, std::time::Duration)> {
+            None
+        }
+    };
     (check_reach) => {
         fn check_reach(&mut self) {}
     };

@@ -6,6 +6,7 @@
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
 //! | [`error_state`] | Closes a communicator, ends its calls and announces its error |
 //! | [`stalled_waits`] | Fails waits for the unreachable, and asks the rest why they have not come |
+//! | [`needed_links`] | Has the links of stalled waits tested before any data crosses them |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
@@ -33,6 +34,7 @@ pub(crate) mod error_state;
 mod futility;
 mod given_up;
 mod long_lists;
+mod needed_links;
 mod newcomers;
 mod no_quorum;
 mod overflow;

@@ -243,7 +243,7 @@ impl<F: Fabric> Comm<F> {
     }
 
     /// If `peer` is silent, that is a better explanation than `cause`.
-    fn blame_unreachable(&self, worker: &Worker<F>, peer: Rank, cause: Cause) -> Failure {
+    pub(super) fn blame_unreachable(&self, worker: &Worker<F>, peer: Rank, cause: Cause) -> Failure {
         let (layout, group) = (self.peer_table.layout(), &self.peer_table.group);
         let is_silent = |rank| worker.view.silent.contains(worker.sorted_index(group.process(rank)));
         let whole_node = layout.ranks_on(layout.node_of(peer)).all(is_silent);

@@ -358,9 +358,13 @@ impl<F: Fabric> Engine<F> {
         self.end_finalizing_if_due();
         let is_needed = waits != Waits::default() || self.is_asked();
         // Once the job has finished, other nodes exit and refuse connections.
-        if is_needed && self.worker.config.timeouts && !self.worker.view.failure_log.is_finished {
+        let may_test = self.worker.config.timeouts && !self.worker.view.failure_log.is_finished;
+        if is_needed && may_test {
             self.worker.fabric.check_reach();
         }
+        self.test_needed_links(stalled.iter().filter(|_| may_test).map(|(_, id, peers)| (*id, &peers[..])));
+        let stall = if is_needed && may_test { self.worker.fabric.longest_stall() } else { None };
+        self.worker.report.stall = stall.map(|(peer, time)| (self.worker.node_of(peer), time));
         self.worker.report.waits = waits;
         self.worker.is_seeking_afar &= self.comms.values().any(|comm| comm.is_seeking());
         self.share_new_comm_errors();
@@ -402,6 +406,6 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
-fn link_fault(is_damaged: bool) -> Cause {
+pub(super) fn link_fault(is_damaged: bool) -> Cause {
     if is_damaged { Cause::Damaged } else { Cause::LinkDown }
 }

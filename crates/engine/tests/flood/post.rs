@@ -172,6 +172,8 @@ impl Transport<Memory> for Post {
         cut_burst_short,
         is_stuck,
         note_received,
+        test_links,
+        longest_stall,
         check_reach
     );
 }

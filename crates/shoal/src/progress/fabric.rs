@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use shoal_engine::wire::Header;
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources, Staging,
-    StagingClaim, Transfer, Transport,
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources,
+    Staging, StagingClaim, Transfer, Transport,
 };
 use shoal_os::descriptor::{Checked, await_input};
 use shoal_os::{Intent, Operator, Region};
@@ -589,6 +589,14 @@ impl Transport<Region> for RealFabric {
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.network.note_received(peer, picks);
+    }
+
+    fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
+        self.network.test_links(peers)
+    }
+
+    fn longest_stall(&self) -> Option<(Process, Duration)> {
+        self.network.longest_stall()
     }
 
     fn check_reach(&mut self) {

@@ -34,8 +34,8 @@ use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Staging, StagingClaim,
-    Transfer, Transport,
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Staging,
+    StagingClaim, Transfer, Transport,
 };
 use shoal_os::Region;
 use shoal_plan::Lane;
@@ -586,6 +586,14 @@ impl Transport<Memory> for Port {
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
+    }
+
+    fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
+        self.channels.test_links(peers)
+    }
+
+    fn longest_stall(&self) -> Option<(Process, Duration)> {
+        self.channels.longest_stall()
     }
 
     fn check_reach(&mut self) {

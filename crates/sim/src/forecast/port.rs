@@ -308,6 +308,8 @@ impl Transport<Memory> for Port {
         cut_burst_short,
         is_stuck,
         note_received,
+        test_links,
+        longest_stall,
         check_reach
     );
 }

@@ -125,6 +125,45 @@ fn a_short_collective_finds_damage_from_a_late_node() {
     }
 }
 
+/// The last two nodes keep TCP only with each other. So no node is cut off, and heartbeats still pass.
+fn a_parted_network_fails_in_time(
+    layout: &Layout,
+    waiters: std::ops::Range<Rank>,
+    wait: impl AsyncFn(&Caller) -> bool,
+) {
+    let nodes = layout.nodes();
+    for at in [500, 4000, 4300, 4600, 4900].map(Duration::from_millis) {
+        let ends = RefCell::new(vec![None; layout.size()]);
+        let mut simulation = Simulation::new(&Setup::new(layout, 1), async |caller: Caller| {
+            assert!(barrier(&caller).await);
+            caller.compute(ENTRY_AT).await;
+            if waiters.contains(&caller.me()) && !wait(&caller).await {
+                ends.borrow_mut()[caller.me()] = Some(caller.now());
+            }
+            caller.compute(10 * LATENESS).await;
+        });
+        while simulation.step(at) {}
+        for (from, to) in (nodes - 2..nodes).flat_map(|from| (0..nodes - 2).map(move |to| (from, to))) {
+            simulation.open_black_hole(from, to);
+        }
+        while simulation.step(at + 2 * PROMISED) {}
+        assert_in_time(&ends.borrow()[waiters.clone()], at);
+    }
+}
+
+#[test]
+fn a_receive_finds_a_link_with_no_way_round_while_its_peer_computes() {
+    a_parted_network_fails_in_time(&Layout::block(&[1; 4]), 0..1, receive_from_last);
+    a_parted_network_fails_in_time(&Layout::block(&[8; 12]), 0..80, receive_from_last);
+}
+
+#[test]
+fn a_collective_finds_a_link_with_no_way_round_though_both_its_ends_compute() {
+    for (nodes, waiters) in [(4, 0..4), (4, 1..2), (40, 0..76), (40, 21..22)] {
+        a_parted_network_fails_in_time(&Layout::block(&vec![2; nodes]), waiters, barrier);
+    }
+}
+
 /// See journal/bugs/late-entry-restarted-soundings.md.
 #[test]
 fn a_late_rank_that_enters_the_call_does_not_put_the_error_off() {

@@ -207,9 +207,20 @@ fn when_a_node_whose_data_is_damaged_stops_before_it_says_so() {
     }
 }
 
-/// A known issue: only that rank knew, since its node passes its checks. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "with the last fault after")]
+fn when_the_ends_of_a_link_with_no_way_round_are_cut_off_before_they_say_so() {
+    let cut = |it: &mut Simulation| {
+        it.refuse_relays();
+        it.set_cut(1, 2, true);
+    };
+    for delay_ms in (500..8000).step_by(250) {
+        let errors = errors(&[1; 5], &[(0, &cut), (delay_ms, &|it| isolate(it, &[1, 2]))]);
+        assert_in_time(&errors, &[0, 1, 2, 3, 4], delay_ms);
+    }
+}
+
+/// Only that rank knows, since its node passes its checks.
+#[test]
 fn when_the_only_rank_whose_data_is_damaged_stops_before_it_says_so() {
     for delay_ms in (500..8000).step_by(250) {
         let faults: [Fault; 2] =

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::handshake::{Awaited, Claim, Hello};
 use super::limits::{ACCEPT_BATCH, HELLO_TIMEOUT, RELAYED_YIELD_TIME};
 use super::path::Path;
-use super::trial::Exchange;
+use super::trial::{Exchange, write_all};
 use super::{Channels, PENDING_ACCEPT_TAG, Route};
 use crate::link::{Clock, Ending, Ends, Interest, Link};
 
@@ -95,6 +95,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 (Ok(true), path) => {
                     self.return_check(claim.from);
                     (pending.trial, pending.tried_path) = (None, path.map(Path::reversed));
+                }
+                (Err(error), _) if error.kind() == ErrorKind::InvalidData => {
+                    // Wrong padding shows the initiator the damage. It would take a reset for a lack of room.
+                    let _ = write_all(
+                        &mut self.cx.link,
+                        &mut pending.stream,
+                        &mut vec![0; claim.padding_bytes()],
+                    );
+                    return self.cx.link.close(pending.stream, Ending::Flush);
                 }
                 (Err(_), _) => return self.cx.link.close(pending.stream, Ending::Abort),
             }

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
@@ -34,12 +35,34 @@ enum Want {
     Return,
 }
 
+/// Whom a trial is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Channel(Route),
+    /// The node's [check](super::reach).
+    Check,
+    /// The [test](super::link_tests) of the link to `peer`.
+    Test {
+        peer: Process,
+        is_signed: bool,
+    },
+}
+
+impl Purpose {
+    fn route(self) -> Option<Route> {
+        if let Self::Channel(route) = self { Some(route) } else { None }
+    }
+
+    fn tested(self) -> Option<Process> {
+        if let Self::Test { peer, .. } = self { Some(peer) } else { None }
+    }
+}
+
 /// A trial that this process has begun for itself.
 struct Attempt<S> {
     stream: S,
     trial: Trial,
-    /// `None` if it is a [check](super::reach).
-    route: Option<Route>,
+    purpose: Purpose,
     path: Path,
     /// By the process's running time, as are all times here.
     started_at: Duration,
@@ -216,28 +239,64 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if want == Want::Search && self.detours.searches == 0 || !self.make_room_for_attempt(want) {
                 put_off.push_back(route);
             } else if let Some(path) = self.choose_path(route, want) {
-                self.attempt_path(route, path);
+                self.attempt_path(route.peer, Purpose::Channel(route), path);
             }
         }
         self.detours.queue = put_off;
     }
 
+    fn oldest_test(&self) -> Option<(&u64, &Attempt<L::Stream>)> {
+        self.detours.attempts.iter().find(|(_, attempt)| attempt.purpose.tested().is_some())
+    }
+
+    /// Tests go first, since no data waits for them.
     pub(super) fn end_oldest_attempt(&mut self) {
-        if let Some((_, oldest)) = self.detours.attempts.pop_first() {
+        let number =
+            self.oldest_test().or(self.detours.attempts.first_key_value()).map(|(&number, _)| number);
+        if let Some(oldest) = number.and_then(|number| self.detours.attempts.remove(&number)) {
             self.cx.link.close(oldest.stream, Ending::Abort);
         }
     }
 
-    /// The oldest attempt makes way for a search, and once it is overdue for any other.
+    fn has_room_for_attempt(&self) -> bool {
+        self.detours.streams() < self.caps.trials() && self.spare_files() > 0
+    }
+
+    /// Whether a test can begin, if need be in the place of one that is overdue.
+    pub(super) fn has_room_for_test(&self) -> bool {
+        self.has_room_for_attempt()
+            || self.oldest_test().is_some_and(|(_, it)| self.cx.running >= it.started_at + STANDBY_DELAY)
+    }
+
+    /// Begins the trial that a link's [test](super::link_tests) makes in this `turn`. Returns whether it had a socket for that.
+    pub(super) fn begin_test(&mut self, peer: Process, turn: usize) -> bool {
+        if !self.has_room_for_attempt() {
+            self.end_oldest_attempt();
+        }
+        // Every third trial is direct, and every other of those is signed, in case a stranger fills the peer's queue.
+        let detour = match turn {
+            0 => Some(self.cx.advice(peer).get().path).filter(|&path| path != Path::Direct),
+            _ if turn % 3 == 2 => None,
+            _ => {
+                self.search_step(Route { peer, lane: Lane::Small }, turn * 2 / 3 - usize::from(turn % 3 == 0))
+            }
+        };
+        let purpose = Purpose::Test { peer, is_signed: turn % 6 == 2 };
+        self.expect_tick(true);
+        self.attempt_path(peer, purpose, detour.unwrap_or(Path::Rail(self.cx.directory.rail(peer) as u8)))
+    }
+
+    /// A test makes way for any other attempt. The oldest attempt makes way for a search, and once it is overdue for any other.
     fn make_room_for_attempt(&mut self, want: Want) -> bool {
-        let has_room = |this: &Self| this.detours.streams() < this.caps.trials() && this.spare_files() > 0;
-        if !has_room(self)
+        if !self.has_room_for_attempt()
             && let Some(oldest) = self.detours.attempts.values().next()
-            && (want == Want::Search || self.cx.running >= oldest.started_at + STANDBY_DELAY)
+            && (want == Want::Search
+                || self.oldest_test().is_some()
+                || self.cx.running >= oldest.started_at + STANDBY_DELAY)
         {
             self.end_oldest_attempt();
         }
-        has_room(self)
+        self.has_room_for_attempt()
     }
 
     /// Says which path a channel tries next, and notes that it has.
@@ -315,60 +374,71 @@ impl<L: Link, C: Clock> Channels<L, C> {
         Some(residents[number.checked_rem(residents.len())?])
     }
 
-    fn attempt_path(&mut self, route: Route, path: Path) {
+    fn attempt_path(&mut self, peer: Process, purpose: Purpose, path: Path) -> bool {
         let listener = match path {
             Path::Relay { node, .. } => {
                 let residents = self.cx.directory.residents(node.into()).len();
                 let number = self.roll(residents);
                 self.pick_resident(node.into(), number)
             }
-            Path::Direct | Path::Rail(_) => Some(route.peer),
+            Path::Direct | Path::Rail(_) => Some(peer),
         };
-        if let Some(listener) = listener {
-            self.attempt(listener, Some(route), path);
-        }
+        listener.is_some_and(|listener| self.attempt(listener, purpose, path))
     }
 
-    fn attempt(&mut self, listener: Process, route: Option<Route>, path: Path) {
-        let waiting_bytes = match route.and_then(|route| self.channels.get(&route)) {
+    /// Returns false if the process has no file for it.
+    fn attempt(&mut self, listener: Process, purpose: Purpose, path: Path) -> bool {
+        let waiting_bytes = match purpose.route().and_then(|route| self.channels.get(&route)) {
             Some(_) if path == Path::Direct => usize::MAX,
             channel => channel.map_or(0, |channel| channel.outbox.bytes),
         };
         let mtu = self.detours.mtu.filter(|mtu| TRIAL_BYTES.contains(mtu));
         let bytes = mtu.unwrap_or(waiting_bytes.clamp(*TRIAL_BYTES.start(), *TRIAL_BYTES.end()));
-        let target = route.map_or((listener, Lane::Small), |route| (route.peer, route.lane));
+        let (target, is_signed) = match purpose {
+            Purpose::Channel(route) => ((route.peer, route.lane), false),
+            Purpose::Check => ((listener, Lane::Small), false),
+            Purpose::Test { peer, is_signed } => ((peer, Lane::Small), is_signed),
+        };
         let (number, started_at) = (self.detours.next_number(), self.cx.running);
-        match Trial::start(&mut self.cx, listener, target, path, bytes) {
+        match Trial::start(&mut self.cx, listener, target, (path, is_signed), bytes) {
             Ok((trial, stream)) => {
                 self.advance(
                     number,
                     Attempt {
                         stream,
                         trial,
-                        route,
+                        purpose,
                         path,
                         started_at,
                         heard_at: started_at,
                         has_slow_relay: false,
                     },
                 );
+                true
             }
             Err(error) if super::table::is_lack_of_files(&error) => {
-                // A check that is getting nowhere may have the last socket.
+                // A test, or a check that is getting nowhere may have the last socket.
                 let streams = self.detours.streams();
                 self.end_attempts(|it| {
-                    it.route.is_none() && (!it.trial.is_open() || started_at >= it.heard_at + STANDBY_DELAY)
+                    let is_overdue = started_at >= it.heard_at + STANDBY_DELAY;
+                    match (it.purpose, purpose) {
+                        (Purpose::Channel(_), _) => false,
+                        (_, Purpose::Test { .. }) => is_overdue,
+                        (Purpose::Check, _) => is_overdue || !it.trial.is_open(),
+                        (Purpose::Test { .. }, _) => true,
+                    }
                 });
                 if self.detours.streams() < streams {
-                    return self.attempt(listener, route, path);
+                    return self.attempt(listener, purpose, path);
                 }
-                if self.detours.attempts.values().all(|attempt| attempt.route.is_some()) {
+                if self.detours.attempts.values().all(|attempt| attempt.purpose.route().is_some()) {
                     self.excuse_check();
                 }
                 // A connection makes way for the next attempt.
                 self.retire_up_to(1);
+                false
             }
-            Err(_) => {}
+            Err(_) => true,
         }
     }
 
@@ -380,19 +450,59 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn advance(&mut self, number: u64, mut attempt: Attempt<L::Stream>) {
-        match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
-            Ok(false) => _ = self.detours.attempts.insert(number, attempt),
-            Ok(true) => self.take_path(attempt),
-            Err(_) => {
+        match (attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)), attempt.purpose)
+        {
+            (outcome, Purpose::Test { peer, .. }) => self.advance_test(number, attempt, peer, outcome),
+            (Ok(false), _) => _ = self.detours.attempts.insert(number, attempt),
+            (Ok(true), _) => self.take_path(attempt),
+            (Err(_), _) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
                 }
-                if let Some(route) = attempt.route.filter(|_| attempt.trial.has_found_no_room()) {
+                if let Some(route) = attempt.purpose.route().filter(|_| attempt.trial.has_found_no_room()) {
                     self.excuse_wait_for_relay(route.peer, |_| true);
                 }
                 self.cx.link.close(attempt.stream, Ending::Abort);
             }
+        }
+    }
+
+    fn advance_test(
+        &mut self,
+        number: u64,
+        mut test: Attempt<L::Stream>,
+        peer: Process,
+        outcome: io::Result<bool>,
+    ) {
+        let has_reached_peer = test.trial.is_open() && !test.path.is_relayed();
+        let is_excused = match &outcome {
+            Ok(true) => true,
+            // Behind a queue, a trial may fail on a link that is only full.
+            Ok(false) => {
+                let round_trip = self.cx.link.round_trip(&mut test.stream).filter(|_| has_reached_peer);
+                self.cx.traffic(peer).is_queued(round_trip) || test.trial.is_held_by_relay
+            }
+            Err(error) if error.kind() == ErrorKind::InvalidData && !test.trial.has_found_no_room() => {
+                self.cx.tests(peer).note_damage();
+                false
+            }
+            // A listener that has no room resets its callers.
+            Err(_) => {
+                has_reached_peer && self.cx.running < test.started_at + HURRY_AFTER
+                    || test.trial.has_found_no_room()
+            }
+        };
+        if is_excused {
+            self.cx.tests(peer).note_pass(self.cx.clock.now());
+            self.detours.latest_path =
+                Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
+            self.end_attempts(|it| it.purpose.tested() == Some(peer));
+        }
+        if is_excused || outcome.is_err() {
+            self.cx.link.close(test.stream, Ending::Abort);
+        } else {
+            self.detours.attempts.insert(number, test);
         }
     }
 
@@ -403,7 +513,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             attempt.has_slow_relay |= cx.running >= attempt.started_at + 2 * TICK
                 && attempt.trial.is_unanswered()
                 && cx.link.receipt(&mut attempt.stream).undelivered_bytes == 0;
-            let Some(Route { peer, .. }) = attempt.route.filter(|_| attempt.has_slow_relay) else { continue };
+            let Some(Route { peer, .. }) = attempt.purpose.route().filter(|_| attempt.has_slow_relay) else {
+                continue;
+            };
             if attempt.path == cx.advice(peer).get().path && cx.reach().is_relayed(peer, cx.clock.now()) {
                 peers.insert(cx.directory.node_of(peer), peer);
             }
@@ -422,7 +534,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     /// Moves a channel to a stream whose trial has passed, if it still has a reason to.
-    fn take_path(&mut self, Attempt { mut stream, route, path, started_at, .. }: Attempt<L::Stream>) {
+    fn take_path(&mut self, Attempt { mut stream, purpose, path, started_at, .. }: Attempt<L::Stream>) {
+        let route = purpose.route();
         if let Some(Route { peer, .. }) = route.filter(|_| path == Path::Direct) {
             let (round_trip, traffic) = (self.cx.link.average_round_trip(&mut stream), self.cx.traffic(peer));
             let is_full =
@@ -459,7 +572,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if trial_time > TICK && !channel.watchdog.is_damaged() {
             channel.watchdog.excuse_slow_path();
         }
-        self.end_attempts(|attempt| attempt.route == Some(route));
+        self.end_attempts(|attempt| attempt.purpose == purpose);
         self.detours.searches += 2;
         self.note_path(route.peer, path);
         self.update(route, |channel, cx| channel.move_to(cx, stream, path));
@@ -531,7 +644,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if let Some(listener) = self.pick_resident(node, turn)
                 && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
             {
-                self.attempt(listener, None, path);
+                self.attempt(listener, Purpose::Check, path);
                 has_begun = true;
             }
         }
@@ -549,7 +662,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             && !self.cx.directory.share_links(own, theirs)
             && self.make_room_for_attempt(Want::Return)
         {
-            self.attempt(peer, None, Path::Rail(self.cx.directory.rail(peer) as u8));
+            self.attempt(peer, Purpose::Check, Path::Rail(self.cx.directory.rail(peer) as u8));
             self.expect_tick(true);
         }
     }
@@ -589,23 +702,30 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Ends the attempts that have got nowhere. One that is [held](super::trial) has reached its host, so it excuses the
     /// node's check or the channel's stall, as a receipt would on a direct connection.
     fn review_attempts(&mut self) {
-        let (running, cx) = (self.cx.running, &mut self.cx);
-        for Attempt { stream, trial, route, heard_at, .. } in self.detours.attempts.values_mut() {
+        let (running, cx, mut held_tests) = (self.cx.running, &mut self.cx, Vec::new());
+        for Attempt { stream, trial, purpose, path, heard_at, .. } in self.detours.attempts.values_mut() {
             // The connect takes one round trip, and the answer another.
             let is_overdue = running >= *heard_at + 3 * cx.link.round_trip(stream).unwrap_or_default();
-            if route.is_none() && is_overdue && trial.hold(&mut cx.link, stream) {
+            if let Some(peer) = purpose.tested() {
+                if !path.is_relayed() && is_overdue && trial.hold(&mut cx.link, stream) {
+                    cx.tests(peer).note_pass(cx.clock.now());
+                    held_tests.push(peer);
+                }
+            } else if *purpose == Purpose::Check && is_overdue && trial.hold(&mut cx.link, stream) {
                 *heard_at = running;
                 cx.reach().excuse(cx.clock.now());
             } else if std::mem::take(&mut trial.is_held_by_relay)
-                && let Some(channel) = route.and_then(|route| self.channels.get_mut(&route))
+                && let Some(channel) = purpose.route().and_then(|route| self.channels.get_mut(&route))
             {
                 *heard_at = running;
                 channel.watchdog.note_busy_peer();
             }
         }
-        self.end_attempts(|Attempt { route, started_at, heard_at, .. }| {
+        self.end_attempts(|Attempt { purpose, started_at, heard_at, .. }| {
             // A held check sends only short packets, so it must not speak for the node for ever.
-            running >= *heard_at + HELLO_TIMEOUT || route.is_none() && running >= *started_at + LONGEST_EXCUSE
+            running >= *heard_at + HELLO_TIMEOUT
+                || *purpose == Purpose::Check && running >= *started_at + LONGEST_EXCUSE
+                || purpose.tested().is_some_and(|peer| held_tests.contains(&peer))
         });
     }
 

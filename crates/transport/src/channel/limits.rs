@@ -162,6 +162,26 @@ pub const SWEEP_CHECKS: usize = 10;
 /// See [`SWEEP_CHECKS`].
 pub const SWEEP_WIDTH: usize = 16;
 
+/// A link is tested once a peer behind it has been awaited this long. The peers of a call that is moving change sooner.
+pub const TEST_DELAY: Duration = ms(600);
+
+/// It is tested again this long after it has passed. That and [`LINK_TIMEOUT`] must fit in 10 s.
+pub const TEST_PERIOD: Duration = ms(1200);
+
+/// The first [`CALM_TESTS`] trials of a link each have this long to pass, since more would crowd a slow link. Then there is one a tick.
+pub const TEST_RETRY: Duration = ms(800);
+/// See [`TEST_RETRY`].
+pub const CALM_TESTS: u8 = 3;
+
+/// No link is broken by fewer trials than this, however long a process with few files takes to make them.
+pub const LEAST_FAILED_TESTS: u8 = 6;
+
+/// The most that the time between two looks counts against a link that is being tested. A process that lacks a core begins no trials.
+pub const LONGEST_TEST_GAP: Duration = ms(500);
+
+/// The most tests that a process begins at one beat of the engine.
+pub const TESTS_PER_BEAT: usize = 6;
+
 /// How often a broken link is reported again, to the nearest tick before.
 pub const REPORT_INTERVAL: Duration = ms(400);
 

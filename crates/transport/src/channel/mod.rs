@@ -19,6 +19,7 @@ mod forwarding;
 pub mod handshake;
 mod in_place;
 pub mod limits;
+mod link_tests;
 mod loss_timer;
 mod outbox;
 mod path;
@@ -59,6 +60,7 @@ use self::forwarding::Forwarding;
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
 use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
+use self::link_tests::{LinkTests, SharedTests};
 use self::loss_timer::LossClock;
 pub use self::loss_timer::Losses;
 use self::outbox::Store;
@@ -193,6 +195,10 @@ impl<L, C> Context<L, C> {
         Reach::of(&self.directory, self.directory.node_of(self.me))
     }
 
+    fn tests(&self, peer: Process) -> SharedTests<'_> {
+        self.reach().tests(peer)
+    }
+
     fn node_connect_limit(&self, route: Route) -> ConnectLimit<'_> {
         ConnectLimit(self.directory.connect_limits(route.peer)[1])
     }
@@ -244,6 +250,7 @@ pub struct Channels<L: Link, C> {
     answered_trials: FxHashMap<Process, ReplayWindow>,
     detours: Detours<L::Stream>,
     tunnels: Tunnels<L::Stream>,
+    link_tests: LinkTests,
 
     last_tick: Duration,
     next_tick: Option<Duration>,
@@ -281,6 +288,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         Ok(Self {
             detours: Detours::new(me, link.mtu()),
             tunnels: Tunnels::new(),
+            link_tests: LinkTests::default(),
             cx: Context {
                 loss_clock: LossClock::default(),
                 losses: Losses::default(),
@@ -400,6 +408,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
             channel.watchdog.stall >= limits::STANDBY_DELAY
                 && comms.iter().any(|&id| id != CommId::STALL_QUERIES)
         })
+    }
+
+    /// See [`Transport::longest_stall`](shoal_engine::Transport::longest_stall).
+    pub fn longest_stall(&self) -> Option<(Process, Duration)> {
+        let is_in_doubt = |it: &Channel<_>| {
+            it.watchdog.doubts_path()
+                && !it.outbox.is_empty()
+                && !it.is_crowded(&self.cx)
+                && !it.has_only_envelopes()
+        };
+        let channels = self.channels.values().filter(|it| is_in_doubt(it));
+        let stalls = channels.map(|it| (it.route.peer, it.watchdog.stall)).chain(self.link_tests.doubts());
+        stalls.filter(|&(_, stall)| stall < limits::LINK_TIMEOUT).max_by_key(|&(peer, stall)| (stall, peer))
     }
 
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.

@@ -15,6 +15,7 @@ use shoal_engine::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::limits::{CHECK_PERIOD, CUT_OFF_CHECKS, FLOW_MEMORY, TICK};
+use super::link_tests::SharedTests;
 use super::path::SharedAdvice;
 use crate::directory::Directory;
 
@@ -48,7 +49,7 @@ struct Reached {
     answerer: u16,
 }
 
-fn since(then_ms: u32, now: Duration) -> Duration {
+pub(super) fn since(then_ms: u32, now: Duration) -> Duration {
     // Another process may have read the clock later than this one.
     let ms = (now.as_millis() as u32).wrapping_sub(then_ms).cast_signed();
     Duration::from_millis(ms.unsigned_abs().into())
@@ -83,6 +84,7 @@ impl<'a> Reach<'a> {
 
     /// Notes that packets of full size have passed between this node and that of `peer`.
     pub(super) fn note_pass(&self, peer: Process, now: Duration) {
+        self.tests(peer).note_pass(now);
         if !self.directory.share_links(self.node, self.directory.node_of(peer)) {
             self.excuse(now);
         }
@@ -104,6 +106,7 @@ impl<'a> Reach<'a> {
 
     /// Notes that data has come from `peer` through a relay.
     pub(super) fn note_relayed(&self, peer: Process, now: Duration) {
+        self.tests(peer).note_pass(now);
         let (relayed_at_ms, relayed_from) =
             (now.as_millis() as u32, (self.directory.node_of(peer) + 1) as u16);
         self.update_reached(|old| Reached { relayed_at_ms, relayed_from, ..old });
@@ -115,6 +118,11 @@ impl<'a> Reach<'a> {
             usize::from(it.relayed_from) == self.directory.node_of(peer) + 1
                 && since(it.relayed_at_ms, now) < FLOW_MEMORY
         })
+    }
+
+    /// The tests of the link to the node of `peer`.
+    pub(super) fn tests(&self, peer: Process) -> SharedTests<'a> {
+        SharedTests(self.directory.tests_word(self.directory.node_of(peer)))
     }
 
     fn reached(&self) -> Option<Reached> {

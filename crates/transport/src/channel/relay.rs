@@ -170,7 +170,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             return self.refuse_tunnel(stream, claim.to);
         }
         let Claim { from, to, lane, .. } = claim;
-        let Ok((trial, onward)) = Trial::start(&mut self.cx, to, (to, lane), path, claim.padding_bytes())
+        let Ok((trial, onward)) =
+            Trial::start(&mut self.cx, to, (to, lane), (path, false), claim.padding_bytes())
         else {
             return self.cx.link.close(stream, Ending::Abort);
         };

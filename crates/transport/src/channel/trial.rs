@@ -134,11 +134,12 @@ impl Trial {
         cx: &mut Context<L, C>,
         listener: Process,
         (peer, lane): (Process, Lane),
-        path: Path,
+        (path, is_signed): (Path, bool),
         bytes: usize,
     ) -> io::Result<(Self, L::Stream)> {
         let is_to_relay = listener != peer;
         let connect = match path {
+            _ if is_signed => Connect::Signed,
             Path::Direct => Connect::Plain,
             Path::Rail(rail) => Connect::OnRail(rail.into()),
             Path::Relay { rails, .. } => Connect::OnRail(rails[usize::from(!is_to_relay)].into()),

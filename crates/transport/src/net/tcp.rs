@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process, Sources, Transfer, Transport};
+use shoal_engine::{At, BrokenLink, Event, Process, Sources, Transfer, Transport};
 use shoal_os::Region;
 use shoal_os::descriptor::{await_input, limit_with_room};
 use shoal_plan::Lane;
@@ -174,6 +174,14 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
+    }
+
+    fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
+        self.channels.test_links(peers)
+    }
+
+    fn longest_stall(&self) -> Option<(Process, Duration)> {
+        self.channels.longest_stall()
     }
 
     fn check_reach(&mut self) {
