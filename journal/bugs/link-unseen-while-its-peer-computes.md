@@ -22,3 +22,15 @@ Two nodes with no way round have no neighbour in common, so one of them has lost
 **Test.** `a_receive_finds_a_link_with_no_way_round_while_its_peer_computes` and `a_collective_finds_a_link_with_no_way_round_though_both_its_ends_compute` in the simulator's damage.rs.
 
 **Cost.** While a wait is stalled for over a second, about ten packets every 1.2 s for each tested link. Two of them are of full size. The directory has 8 more bytes for each process, shared by a node.
+
+**Measured.** Four hosts have their error after 8.1 to 8.6 s. Seed 5500730083984, whose receive took 10.6 s with three bad links among four nodes, now passes, and fails again if the tests are switched off.
+
+**What the first version got wrong.** Tests are repeated for as long as a wait lasts, so a small chance of failing one is too much. Each of these has a test in the channels' link_tests.rs.
+
+| False error | Mend |
+|---|---|
+| A node had one link left among 64, and the agents named it after the search had begun (the history check's `lonely_link`) | Every fourth trial takes the likely paths again |
+| With 48 files and a tenth of the packets lost, six trials failed by chance, or were cut short by checks | Ten must run their course, and 36 once losses or a way round have been seen |
+| Round trips of 1.4 s, with losses | A connect of half a second excuses the test |
+
+With 48 files, those losses, a cut link and a stopped peer all at once, a first search still fails at times: it did in one of the first 21 seeds.

@@ -1,6 +1,6 @@
 # A link is taken for broken in a storm of resets
 
-**Open.** Every mend that removed alarms made other errors late. All figures are simulated, with the real channels.
+**The first cause is open, and [the second is mended](long-waits-for-a-core.md).** Every mend that removed alarms made other errors late. All figures are simulated, with the real channels.
 
 **How it showed.** Among the trials of [damage behind a pause](damage-behind-a-pause.md), links that were reset about once a second had false alarms, with or without the rule that was on trial.
 Traces show two causes, and neither needs damage or a pause.

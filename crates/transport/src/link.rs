@@ -129,7 +129,8 @@ pub trait Link {
     /// Takes a stream that anybody may have opened.
     fn accept(&mut self) -> io::Result<Self::Stream>;
     /// Resets all streams that wait to be accepted. It works where `accept` fails for lack of files.
-    fn turn_away(&mut self);
+    /// After an error, connects may be refused until it has been called again.
+    fn turn_away(&mut self) -> io::Result<()>;
     /// Says who has opened an accepted stream.
     fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream;
 

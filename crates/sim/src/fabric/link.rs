@@ -73,10 +73,11 @@ impl Link for Kernel {
         Ok(id)
     }
 
-    fn turn_away(&mut self) {
+    fn turn_away(&mut self) -> io::Result<()> {
         while let Ok(id) = self.accept() {
             self.close(id, Ending::Abort);
         }
+        Ok(())
     }
 
     fn identify(&mut self, id: SocketId, _: Process, _: Lane) -> SocketId {

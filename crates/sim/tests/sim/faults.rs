@@ -224,9 +224,7 @@ fn a_pause_does_not_put_off_the_error_for_a_node_that_loses_large_packets() {
     all_pass(5_500_610_122_565, 1);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "after it was due")]
 fn an_error_is_in_time_with_three_bad_links_among_four_nodes() {
     all_pass(5_500_730_083_984, 1);
 }

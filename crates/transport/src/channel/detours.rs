@@ -6,9 +6,10 @@
 //!
 //! The path that has passed becomes the node's [advice](super::path::Advice), and other channels take it without a search.
 
+mod probing;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
-use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
@@ -17,7 +18,7 @@ use shoal_plan::Lane;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
-    LONGEST_SKIP, STANDBY_DELAY, SWEEP_CHECKS, SWEEP_WIDTH, TICK, TRIAL_BYTES,
+    LONGEST_SKIP, STANDBY_DELAY, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -91,6 +92,10 @@ pub(super) struct Detours<S> {
     should_skip: bool,
     /// Whether this process has begun a [check](super::reach), and no data has passed since.
     is_checking: bool,
+    /// How long the connect of the latest trial took. It is a guess until one has opened.
+    round_trip: Duration,
+    /// Whether a trial has passed in spite of lost packets.
+    has_seen_losses: bool,
     mtu: Option<usize>,
     /// The node's count of changes when `mtu` was read.
     mtu_changes: u8,
@@ -108,6 +113,8 @@ impl<S> Detours<S> {
             relayed_since: BTreeMap::new(),
             should_skip: false,
             is_checking: false,
+            round_trip: STANDBY_DELAY,
+            has_seen_losses: false,
             mtu,
             mtu_changes: 0,
         }
@@ -115,6 +122,16 @@ impl<S> Detours<S> {
 
     pub fn streams(&self) -> usize {
         self.attempts.len()
+    }
+
+    /// Whether trials have been seen to fail though some path worked.
+    pub fn are_trials_chancy(&self) -> bool {
+        self.latest_path.is_some() || self.has_seen_losses
+    }
+
+    /// How long a test may keep its place from another.
+    fn test_time(&self) -> Duration {
+        2 * TICK + TICK * (TEST_ROUND_TRIPS * self.round_trip).div_duration_f32(TICK) as u32
     }
 
     /// Whether ticks have anything to do.
@@ -245,45 +262,22 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.detours.queue = put_off;
     }
 
-    fn oldest_test(&self) -> Option<(&u64, &Attempt<L::Stream>)> {
-        self.detours.attempts.iter().find(|(_, attempt)| attempt.purpose.tested().is_some())
-    }
-
     /// Tests go first, since no data waits for them.
     pub(super) fn end_oldest_attempt(&mut self) {
         let number =
             self.oldest_test().or(self.detours.attempts.first_key_value()).map(|(&number, _)| number);
         if let Some(oldest) = number.and_then(|number| self.detours.attempts.remove(&number)) {
+            if let Some(peer) = oldest.purpose.tested()
+                && self.cx.running < oldest.started_at + self.detours.test_time()
+            {
+                self.link_tests.void_trial(peer);
+            }
             self.cx.link.close(oldest.stream, Ending::Abort);
         }
     }
 
     fn has_room_for_attempt(&self) -> bool {
         self.detours.streams() < self.caps.trials() && self.spare_files() > 0
-    }
-
-    /// Whether a test can begin, if need be in the place of one that is overdue.
-    pub(super) fn has_room_for_test(&self) -> bool {
-        self.has_room_for_attempt()
-            || self.oldest_test().is_some_and(|(_, it)| self.cx.running >= it.started_at + STANDBY_DELAY)
-    }
-
-    /// Begins the trial that a link's [test](super::link_tests) makes in this `turn`. Returns whether it had a socket for that.
-    pub(super) fn begin_test(&mut self, peer: Process, turn: usize) -> bool {
-        if !self.has_room_for_attempt() {
-            self.end_oldest_attempt();
-        }
-        // Every third trial is direct, and every other of those is signed, in case a stranger fills the peer's queue.
-        let detour = match turn {
-            0 => Some(self.cx.advice(peer).get().path).filter(|&path| path != Path::Direct),
-            _ if turn % 3 == 2 => None,
-            _ => {
-                self.search_step(Route { peer, lane: Lane::Small }, turn * 2 / 3 - usize::from(turn % 3 == 0))
-            }
-        };
-        let purpose = Purpose::Test { peer, is_signed: turn % 6 == 2 };
-        self.expect_tick(true);
-        self.attempt_path(peer, purpose, detour.unwrap_or(Path::Rail(self.cx.directory.rail(peer) as u8)))
     }
 
     /// A test makes way for any other attempt. The oldest attempt makes way for a search, and once it is overdue for any other.
@@ -313,6 +307,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 Some(Path::Direct)
             }
             Want::Search => {
+                // The agents may learn of a node's last link only after the search has passed the likely paths.
+                let gateway = self.cx.advice(route.peer).get().gateway;
+                if std::mem::replace(&mut watchdog.known_gateway, gateway) != gateway {
+                    watchdog.searches = 0;
+                }
                 let (step, should_skip) = (watchdog.searches, std::mem::take(&mut self.detours.should_skip));
                 (watchdog.searches, watchdog.searched_at) =
                     (step + usize::from(!should_skip), self.cx.running);
@@ -419,14 +418,16 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Err(error) if super::table::is_lack_of_files(&error) => {
                 // A test, or a check that is getting nowhere may have the last socket.
                 let streams = self.detours.streams();
+                let (is_pressing, test_time) = (purpose.tested().is_none(), self.detours.test_time());
+                if self
+                    .oldest_test()
+                    .is_some_and(|(_, it)| is_pressing || started_at >= it.started_at + test_time)
+                {
+                    self.end_oldest_attempt();
+                }
                 self.end_attempts(|it| {
-                    let is_overdue = started_at >= it.heard_at + STANDBY_DELAY;
-                    match (it.purpose, purpose) {
-                        (Purpose::Channel(_), _) => false,
-                        (_, Purpose::Test { .. }) => is_overdue,
-                        (Purpose::Check, _) => is_overdue || !it.trial.is_open(),
-                        (Purpose::Test { .. }, _) => true,
-                    }
+                    it.purpose == Purpose::Check
+                        && (is_pressing && !it.trial.is_open() || started_at >= it.heard_at + STANDBY_DELAY)
                 });
                 if self.detours.streams() < streams {
                     return self.attempt(listener, purpose, path);
@@ -450,8 +451,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn advance(&mut self, number: u64, mut attempt: Attempt<L::Stream>) {
-        match (attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)), attempt.purpose)
-        {
+        let was_open = attempt.trial.is_open();
+        let outcome = attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number));
+        if !was_open && attempt.trial.is_open() {
+            // A connect whose SYN was repeated may not have been timed.
+            self.detours.round_trip =
+                self.cx.link.round_trip(&mut attempt.stream).unwrap_or(self.cx.running - attempt.started_at);
+        }
+        if matches!(outcome, Ok(true)) {
+            let (link, stream) = (&mut self.cx.link, &mut attempt.stream);
+            self.detours.has_seen_losses |=
+                link.lost_packets(stream) + link.receipt(stream).resent_packets > 0;
+        }
+        match (outcome, attempt.purpose) {
             (outcome, Purpose::Test { peer, .. }) => self.advance_test(number, attempt, peer, outcome),
             (Ok(false), _) => _ = self.detours.attempts.insert(number, attempt),
             (Ok(true), _) => self.take_path(attempt),
@@ -465,44 +477,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 }
                 self.cx.link.close(attempt.stream, Ending::Abort);
             }
-        }
-    }
-
-    fn advance_test(
-        &mut self,
-        number: u64,
-        mut test: Attempt<L::Stream>,
-        peer: Process,
-        outcome: io::Result<bool>,
-    ) {
-        let has_reached_peer = test.trial.is_open() && !test.path.is_relayed();
-        let is_excused = match &outcome {
-            Ok(true) => true,
-            // Behind a queue, a trial may fail on a link that is only full.
-            Ok(false) => {
-                let round_trip = self.cx.link.round_trip(&mut test.stream).filter(|_| has_reached_peer);
-                self.cx.traffic(peer).is_queued(round_trip) || test.trial.is_held_by_relay
-            }
-            Err(error) if error.kind() == ErrorKind::InvalidData && !test.trial.has_found_no_room() => {
-                self.cx.tests(peer).note_damage();
-                false
-            }
-            // A listener that has no room resets its callers.
-            Err(_) => {
-                has_reached_peer && self.cx.running < test.started_at + HURRY_AFTER
-                    || test.trial.has_found_no_room()
-            }
-        };
-        if is_excused {
-            self.cx.tests(peer).note_pass(self.cx.clock.now());
-            self.detours.latest_path =
-                Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
-            self.end_attempts(|it| it.purpose.tested() == Some(peer));
-        }
-        if is_excused || outcome.is_err() {
-            self.cx.link.close(test.stream, Ending::Abort);
-        } else {
-            self.detours.attempts.insert(number, test);
         }
     }
 
@@ -628,75 +602,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.end_attempts(|_| true);
         self.close_tunnels(|_| true);
         self.detours.is_checking = false;
-    }
-
-    /// See [`Transport::check_reach`](shoal_engine::Transport::check_reach).
-    pub fn check_reach(&mut self) {
-        if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
-            return;
-        }
-        self.review_mtu();
-        let (nodes, mut has_begun) = (self.nodes_to_check(), false);
-        // One bad process there must not fail check after check.
-        let turn = self.cx.directory.node_of(self.cx.me) + self.cx.reach().open_checks();
-        for node in nodes {
-            let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
-            if let Some(listener) = self.pick_resident(node, turn)
-                && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
-            {
-                self.attempt(listener, Purpose::Check, path);
-                has_begun = true;
-            }
-        }
-        if !has_begun {
-            self.excuse_check();
-        }
-        self.detours.is_checking = true;
-        self.expect_tick(true);
-    }
-
-    /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.
-    pub(super) fn return_check(&mut self, peer: Process) {
-        let [own, theirs] = [self.cx.me, peer].map(|process| self.cx.directory.node_of(process));
-        if self.cx.reach().open_checks() > 1
-            && !self.cx.directory.share_links(own, theirs)
-            && self.make_room_for_attempt(Want::Return)
-        {
-            self.attempt(peer, Purpose::Check, Path::Rail(self.cx.directory.rail(peer) as u8));
-            self.expect_tick(true);
-        }
-    }
-
-    /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
-    fn nodes_to_check(&mut self) -> Vec<usize> {
-        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
-        let mut others: Vec<_> = (0..living.len())
-            .filter(|&node| living[node] && !self.cx.directory.share_links(node, own))
-            .collect();
-        let (failures, is_other) =
-            (self.cx.reach().open_checks().saturating_sub(1), |it: &_| others.contains(it));
-        // The last node to answer may since have been lost, and the last that was heard may be the one that is cut off.
-        let answerer =
-            self.cx.reach().answerer().filter(|_| failures == 0 || failures > 2 && self.roll(2) == 0);
-        let contact = Some(self.cx.reach().contact()).filter(|_| self.roll(2) == 0);
-        let random = others.get(self.roll(others.len())).copied();
-        let likeliest = [answerer, contact, random].into_iter().flatten().find(is_other);
-        // Nodes with close numbers tend to share a switch.
-        others.sort_by_key(|node| node.abs_diff(own));
-        let width = others.len().div_ceil(SWEEP_CHECKS).clamp(1, SWEEP_WIDTH);
-        let sweep = failures
-            .checked_sub(1)
-            .filter(|&it| it < SWEEP_CHECKS)
-            .and_then(|it| others.chunks(width).nth(it));
-        likeliest
-            .into_iter()
-            .chain(sweep.into_iter().flatten().copied().filter(|&it| Some(it) != likeliest))
-            .collect()
-    }
-
-    /// Something other than the network has kept a check from passing.
-    fn excuse_check(&self) {
-        self.cx.reach().excuse(self.cx.clock.now());
     }
 
     /// Ends the attempts that have got nowhere. One that is [held](super::trial) has reached its host, so it excuses the

@@ -25,8 +25,8 @@ pub const LONGEST_TICK: Duration = ms(1000);
 pub const NOTABLE_ABSENCE: Duration = LONGEST_TICK;
 
 /// A process's waits for a core are taken off a stall only if round trips take longer than this. Shorter
-/// round trips leave it tries enough. Once one wait has lasted [`LONGEST_TICK`] they may not, and the bound
-/// is [`LONG_QUEUE_DELAY`].
+/// round trips leave it tries enough. Once one wait has lasted [`LONGEST_TICK`] they may not, so neither this
+/// bound nor [`SMALL_PACKET_BYTES`] applies.
 pub const SLOW_ROUND_TRIP: Duration = ms(100);
 
 /// Waits for a core are taken off a stall only while no more than this is to be sent. Every IPv4 host takes a
@@ -136,6 +136,9 @@ pub const FLOW_MEMORY: Duration = ms(1400);
 /// the bytes that wait.
 pub const TRIAL_BYTES: RangeInclusive<usize> = 1500..=16 << 10;
 
+/// A search begins with the last detour, the rails, and the two nodes that the agents know to work.
+pub const LIKELY_RELAYS: usize = 3;
+
 /// The most paths that a search skips at random. It is more than the few likely ones with which every search begins.
 pub const LONGEST_SKIP: usize = 16;
 
@@ -168,13 +171,18 @@ pub const TEST_DELAY: Duration = ms(600);
 /// It is tested again this long after it has passed. That and [`LINK_TIMEOUT`] must fit in 10 s.
 pub const TEST_PERIOD: Duration = ms(1200);
 
-/// The first [`CALM_TESTS`] trials of a link each have this long to pass, since more would crowd a slow link. Then there is one a tick.
+/// The first [`CALM_TESTS`] trials of a link each have this long to pass, since more would crowd a slow link. Then there are two a tick.
 pub const TEST_RETRY: Duration = ms(800);
 /// See [`TEST_RETRY`].
 pub const CALM_TESTS: u8 = 3;
 
 /// No link is broken by fewer trials than this, however long a process with few files takes to make them.
-pub const LEAST_FAILED_TESTS: u8 = 6;
+pub const LEAST_FAILED_TESTS: u8 = 10;
+/// The same once a way round has been needed, or packets have been lost. Tests are repeated for hours, so chance must almost never fail one.
+pub const LEAST_FAILED_RETESTS: u8 = 36;
+
+/// If there is no room for both, a test makes way for the next after two ticks and so many round trips. One through a relay takes four.
+pub const TEST_ROUND_TRIPS: u32 = 8;
 
 /// The most that the time between two looks counts against a link that is being tested. A process that lacks a core begins no trials.
 pub const LONGEST_TEST_GAP: Duration = ms(500);

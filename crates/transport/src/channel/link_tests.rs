@@ -18,8 +18,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::Channels;
 use super::limits::{
-    CALM_TESTS, HURRY_AFTER, LEAST_FAILED_TESTS, LINK_TIMEOUT, LONGEST_TEST_GAP, TEST_DELAY, TEST_PERIOD,
-    TEST_RETRY, TESTS_PER_BEAT, TICK,
+    CALM_TESTS, HURRY_AFTER, LEAST_FAILED_RETESTS, LEAST_FAILED_TESTS, LINK_TIMEOUT, LONGEST_TEST_GAP,
+    TEST_DELAY, TEST_PERIOD, TEST_RETRY, TESTS_PER_BEAT, TICK,
 };
 use super::reach::since;
 use crate::link::{Clock, Link};
@@ -57,7 +57,7 @@ impl SharedTests<'_> {
             let period = match old.trials {
                 0 => TEST_PERIOD,
                 1..=CALM_TESTS => TEST_RETRY,
-                _ => TICK * 3 / 4,
+                _ => TICK * 2 / 5,
             };
             // The count also picks the path, so it must not stand still.
             let trials = old.trials.checked_add(1).unwrap_or(LEAST_FAILED_TESTS);
@@ -83,6 +83,8 @@ impl SharedTests<'_> {
 pub(super) struct LinkTests {
     awaited: BTreeMap<Process, Awaited>,
     looked_at: Duration,
+    /// The peers of the trials that have been cut short since then, or could not begin.
+    void_trials: Vec<Process>,
 }
 
 /// Times are the process's running time.
@@ -126,12 +128,16 @@ impl Doubt {
         })
     }
 
-    fn is_proven(&self) -> bool {
-        self.age >= LINK_TIMEOUT && self.trials >= LEAST_FAILED_TESTS && self.tried_at.is_some()
+    fn is_proven(&self, least_trials: u8) -> bool {
+        self.age >= LINK_TIMEOUT && self.trials >= least_trials && self.tried_at.is_some()
     }
 }
 
 impl LinkTests {
+    pub fn void_trial(&mut self, peer: Process) {
+        self.void_trials.push(peer);
+    }
+
     /// The peers whose links are in doubt, and for how long they have been.
     pub fn doubts(&self) -> impl Iterator<Item = (Process, Duration)> {
         self.awaited.iter().filter_map(|(&peer, awaited)| Some((peer, awaited.doubt?.age)))
@@ -141,7 +147,7 @@ impl LinkTests {
 impl<L: Link, C: Clock> Channels<L, C> {
     /// See [`Transport::test_links`](shoal_engine::Transport::test_links).
     pub fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
-        let (now, LinkTests { awaited, looked_at }) =
+        let (now, LinkTests { awaited, looked_at, void_trials }) =
             (self.cx.clock.now(), std::mem::take(&mut self.link_tests));
         let step = now.saturating_sub(looked_at).min(LONGEST_TEST_GAP);
         let look = |&peer: &Process| {
@@ -151,9 +157,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut links: Vec<_> = peers.iter().map(look).collect();
         // If there is no room for all, some must still come to a verdict in time.
         links.sort_by_key(|(_, it, at_ms)| Reverse((it.doubt.map(|it| it.age), since(*at_ms, now))));
+        let least_trials =
+            if self.detours.are_trials_chancy() { LEAST_FAILED_RETESTS } else { LEAST_FAILED_TESTS };
         let (mut allowance, mut broken) = (TESTS_PER_BEAT, Vec::new());
         for (peer, Awaited { age, doubt }, _) in &mut links {
-            if let Some(doubt) = doubt.filter(Doubt::is_proven) {
+            if let Some(doubt) = doubt {
+                doubt.trials =
+                    doubt.trials.saturating_sub(void_trials.iter().filter(|&it| it == peer).count() as u8);
+            }
+            if let Some(doubt) = doubt.filter(|it| it.is_proven(least_trials)) {
                 broken.push(BrokenLink { peer: *peer, is_damaged: doubt.seen.damage != 0 });
             }
             if *age >= TEST_DELAY
@@ -163,15 +175,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
                     self.cx.tests(*peer).claim(now, doubt.is_some_and(|it| it.needs_own_trial()))
             {
                 allowance -= 1;
-                if self.begin_test(*peer, turn)
-                    && let Some(doubt) = doubt
-                {
+                if !self.begin_test(*peer, turn) {
+                    self.link_tests.void_trial(*peer);
+                } else if let Some(doubt) = doubt {
                     doubt.tried_at = Some(doubt.age);
                 }
             }
         }
-        let awaited = links.into_iter().map(|(peer, awaited, _)| (peer, awaited)).collect();
-        self.link_tests = LinkTests { awaited, looked_at: now };
+        self.link_tests.awaited = links.into_iter().map(|(peer, awaited, _)| (peer, awaited)).collect();
+        self.link_tests.looked_at = now;
         broken
     }
 }

@@ -238,6 +238,8 @@ pub struct Channels<L: Link, C> {
     connect_queue: VecDeque<Route>,
     is_allotting: bool,
     is_listening: bool,
+    /// Whether the link has failed to listen again after it turned its callers away.
+    is_deaf: bool,
     /// How many connections there were when the files ran out. The table holds no more until the next tick.
     shortage: Option<usize>,
     /// Who is told of detours, and once if the files have run out and no connection can make way.
@@ -329,6 +331,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             connect_queue: VecDeque::new(),
             is_allotting: false,
             is_listening: true,
+            is_deaf: false,
             shortage: None,
             warn: None,
             has_warned_of_files: false,

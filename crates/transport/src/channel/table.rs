@@ -157,8 +157,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// If no connection could make way, the callers are turned away. They would wait for ever, as for a busy process.
     pub(super) fn end_shortage(&mut self) {
+        self.is_deaf = self.is_deaf && self.cx.link.turn_away().is_err();
         if self.shortage.take().is_some() && self.counts.connections == self.counts.unanswered {
-            self.cx.link.turn_away();
+            self.is_deaf = self.cx.link.turn_away().is_err();
             if let Some(warn) = self.warn
                 && !std::mem::replace(&mut self.has_warned_of_files, true)
             {

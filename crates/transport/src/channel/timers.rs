@@ -134,6 +134,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.end_shortage();
 
         let is_busy = !self.is_listening
+            || self.is_deaf
             || self.detours.is_busy()
             || self.tunnels.streams() > 0
             || self.channels.values().any(|channel| channel.is_busy());

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE, FLOW_MEMORY,
-    HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_RECONNECT_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STANDBY_DELAY, LONGEST_TICK,
-    MISSED_CONNECT_TIME, NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL,
-    QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES,
-    STANDBY_DELAY, STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_RECONNECT_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
+    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STANDBY_DELAY, LONGEST_TICK, MISSED_CONNECT_TIME,
+    NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, STANDBY_DELAY,
+    STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Connect, Receipt};
 
@@ -235,6 +235,8 @@ pub(super) struct Watchdog {
     pub searched_at: Duration,
     /// The version of the node's advice that the channel has tried.
     pub tried_advice: Option<u8>,
+    /// The [gateway](super::path::Advice::gateway) that the search has taken into account.
+    pub known_gateway: Option<u16>,
 }
 
 impl Watchdog {
@@ -455,11 +457,14 @@ impl Watchdog {
     /// Part of a handshake has come, so the link is not cut. Whether it passes frames takes several more round trips to find
     /// out. If those are slow, a process that is short of a core gets back the time in which it could begin none.
     ///
-    /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged.
+    /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged. But waits of a whole
+    /// second leave so few tries that they are excused whatever the frames' size.
     pub fn excuse_absence(&mut self, round_trip: Option<Duration>, waiting_bytes: usize) {
-        let slow = if self.was_suspended { LONG_QUEUE_DELAY } else { SLOW_ROUND_TRIP };
-        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(slow);
-        if (is_held_up || self.is_excused()) && waiting_bytes <= SMALL_PACKET_BYTES && !self.is_damaged() {
+        let is_short_of_a_core = self.absence >= NOTABLE_ABSENCE;
+        let is_held_up = is_short_of_a_core && round_trip > Some(SLOW_ROUND_TRIP) || self.is_excused();
+        if (is_short_of_a_core && self.was_suspended || is_held_up && waiting_bytes <= SMALL_PACKET_BYTES)
+            && !self.is_damaged()
+        {
             let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
             (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
         }

@@ -472,8 +472,8 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.accept().map(Stream::Plain)
     }
 
-    fn turn_away(&mut self) {
-        self.inner.turn_away();
+    fn turn_away(&mut self) -> io::Result<()> {
+        self.inner.turn_away()
     }
 
     fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream {

@@ -327,8 +327,8 @@ impl Link for Ofi {
         self.cx.tcp.accept().map(Stream::Unknown)
     }
 
-    fn turn_away(&mut self) {
-        self.cx.tcp.turn_away();
+    fn turn_away(&mut self) -> io::Result<()> {
+        self.cx.tcp.turn_away()
     }
 
     fn identify(&mut self, stream: Stream, peer: Process, lane: Lane) -> Stream {

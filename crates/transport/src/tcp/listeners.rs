@@ -64,14 +64,19 @@ pub(super) fn open_twins(twins: &[&Socket], secret: &Secret) -> io::Result<()> {
 
 /// Resets every connection that waits at a listener or its twins. It needs no descriptor.
 pub(super) fn turn_away(listener: &Socket, twins: &[&Socket], secret: &Secret) -> io::Result<()> {
-    let address = listener.local_addr()?;
+    let address = twins[0].local_addr()?;
     // The first twin then keeps others off the port while nobody listens.
     twins[0].set_reuse_address(false)?;
     for socket in [listener].iter().chain(twins) {
         let _ = socket.shutdown(Shutdown::Read);
     }
     // The listener has lost its port if the system chose that.
-    let _ = listener.bind(&address);
+    // `InvalidInput` says that it has not. To listen without it would take some other port.
+    if let Err(error) = listener.bind(&address)
+        && error.kind() != io::ErrorKind::InvalidInput
+    {
+        return Err(error);
+    }
     listen(listener)?;
     open_twins(twins, secret)
 }

@@ -155,10 +155,9 @@ impl Link for Tcp {
         Err(ErrorKind::WouldBlock.into())
     }
 
-    fn turn_away(&mut self) {
+    fn turn_away(&mut self) -> io::Result<()> {
         let twins: io::Result<Vec<&Socket>> = self.twins.iter().map(Watched::socket).collect();
-        // If this fails, connects are refused from now on, which their initiators report just the same.
-        let _ = twins.and_then(|twins| listeners::turn_away(self.listener.socket()?, &twins, &self.secret));
+        listeners::turn_away(self.listener.socket()?, &twins?, &self.secret)
     }
 
     fn identify(&mut self, stream: Watched, _: Process, lane: Lane) -> Watched {

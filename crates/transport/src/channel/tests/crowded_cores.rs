@@ -94,9 +94,7 @@ fn assert_no_alarms(runs: u64, has_alarm: impl Fn(u64) -> bool) {
     assert!(alarms == 0, "false alarms in {alarms} runs of {runs}");
 }
 
-/// A known issue: waits for a core are excused only for short frames.
 #[test]
-#[should_panic(expected = "false alarms")]
 fn nor_is_a_slow_and_lossy_link_that_carries_long_frames_between_waits() {
     assert_no_alarms(2000, |seed| {
         let job = Job::new(2, Weather { loss: 100, latency: ms(300), ..Weather::FINE }, seed);
@@ -104,9 +102,8 @@ fn nor_is_a_slow_and_lossy_link_that_carries_long_frames_between_waits() {
     });
 }
 
-/// A known issue: each end wakes, accepts the other's new connection, and replaces it before the other has run again.
+/// Each end wakes, accepts the other's new connection, and replaces it before the other has run again.
 #[test]
-#[should_panic(expected = "false alarms")]
 fn nor_is_a_quick_link_on_which_one_flow_dies_between_long_waits() {
     assert_no_alarms(2000, |seed| {
         let job = Job::connected_pair(seed);
@@ -134,9 +131,7 @@ fn resets_every_second_are_repaired_on_a_quick_link_between_short_waits() {
     assert_no_alarms(500, |seed| resets_raise_alarm(ms(1), ms(600), seed));
 }
 
-/// The same known issue as with the flow that dies.
 #[test]
-#[should_panic(expected = "false alarms")]
 fn so_they_are_between_long_waits() {
     assert_no_alarms(500, |seed| resets_raise_alarm(ms(1), ms(3000), seed));
 }
@@ -294,6 +289,19 @@ fn nor_do_longer_waits_put_off_that_of_a_quicker_one() {
     job.send(0, 1, 300);
     assert!(
         run_in_turns(&mut job, ms(1200), ms(10_000), |job| !job.reports.is_empty()),
+        "the report is late"
+    );
+}
+
+/// The same known issue: after a wait of a second, longer frames are excused too.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_that_of_a_size_limit() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather.passes_bytes = Some(1400);
+    job.send(0, 1, 8000);
+    assert!(
+        run_in_turns(&mut job, ms(2000), ms(10_000), |job| !job.reports.is_empty()),
         "the report is late"
     );
 }

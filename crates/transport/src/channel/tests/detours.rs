@@ -258,3 +258,34 @@ fn a_link_that_has_healed_is_taken_up_again_though_no_connection_is_on_its_detou
     }
     assert!(!job.members[0].channels.cx.advice(1).get().is_detour());
 }
+
+/// The node's advice still names a relay, which has since been lost or stopped.
+#[test]
+fn advice_that_is_out_of_date_holds_up_only_the_first_new_channel() {
+    const EACH: usize = 8;
+    let troubles: [fn(&mut Job); 2] =
+        [|job| job.members[2 * EACH].mode = Mode::Stopped, |job| job.world().jam(2 * EACH, 10 * MINUTE)];
+    for trouble in troubles {
+        let mut job = Job::on_nodes(&[&[0; EACH][..], &[1; EACH], &[2]].concat(), Weather::FINE, 0);
+        job.members[0].channels.note_path(EACH, Path::Relay { node: 2, rails: [0; 2] });
+        trouble(&mut job);
+        let start = job.now();
+        for from in 0..EACH {
+            job.send(from, EACH + from, 8);
+            job.deliver_within(ms(4000));
+        }
+        assert!(job.now() < start + ms(6000), "they took {:?}", job.now() - start);
+    }
+}
+
+#[test]
+fn a_search_takes_up_a_way_round_that_the_agents_name_late() {
+    for seed in seeds(8) {
+        let (mut job, hub) = (Job::new(100, Weather::FINE, seed), 2 + 11 * (seed as usize % 8));
+        job.world().bad_links.extend((0..100).filter(|&it| it != hub).map(|it| ([it, 1], None)));
+        job.send(0, 1, 8);
+        job.run_for(ms(4000));
+        job.members[0].channels.cx.reach().note_gateway(1, hub);
+        job.deliver_within(ms(4000));
+    }
+}

@@ -7,6 +7,7 @@ mod floods;
 mod forwarding;
 mod full_links;
 mod in_place;
+mod link_tests;
 mod reach;
 mod repairs;
 mod second_looks;

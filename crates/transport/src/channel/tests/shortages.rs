@@ -257,3 +257,16 @@ fn so_are_many_tables_full_of_stuck_senders_to_one_receiver() {
     job.run_for(ms(10_000));
     assert!((1..=SENDERS).all(|it| job.reports.iter().any(|report| report.by == it)), "a report is late");
 }
+
+#[test]
+fn a_process_that_could_not_listen_again_after_a_shortage_keeps_trying() {
+    let mut job = Job::new(2, Weather::FINE, 0);
+    job.world().hosts[1].files = Some(0);
+    job.world().hosts[1].cannot_listen = true;
+    job.send(0, 1, 8);
+    job.run_for(ms(2000));
+    assert!(job.world().hosts[1].is_gone);
+    job.world().hosts[1].files = None;
+    job.world().hosts[1].cannot_listen = false;
+    job.deliver_within(ms(2000));
+}

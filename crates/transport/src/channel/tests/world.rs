@@ -99,6 +99,8 @@ enum Happening {
 pub struct Host {
     pub alarm: Option<Duration>,
     pub is_gone: bool,
+    /// Whether it fails to listen again once it has turned its callers away.
+    pub cannot_listen: bool,
     /// Whether its full packets are lost.
     pub loses_full_packets: bool,
     /// Whether all that it sends is lost.
@@ -390,9 +392,12 @@ impl Link for Access {
         Ok(stream)
     }
 
-    fn turn_away(&mut self) {
+    fn turn_away(&mut self) -> io::Result<()> {
         let queue = std::mem::take(&mut self.0.borrow_mut().hosts[self.1].accept_queue);
         queue.into_iter().for_each(|stream| self.close(stream, Ending::Abort));
+        let host = &mut self.0.borrow_mut().hosts[self.1];
+        host.is_gone = host.cannot_listen;
+        if host.is_gone { Err(ErrorKind::OutOfMemory.into()) } else { Ok(()) }
     }
 
     fn identify(&mut self, stream: usize, _: Process, _: Lane) -> usize {

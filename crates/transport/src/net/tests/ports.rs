@@ -88,7 +88,7 @@ fn callers_that_are_turned_away_are_reset_and_the_port_stays_ours() {
     for _ in 0..2 {
         let callers = [TcpStream::connect(address), listeners::connect_signed(address, &secret, HANG)];
         std::thread::sleep(A_WHILE / 10);
-        members[1].network.channels.parts().0.turn_away();
+        members[1].network.channels.parts().0.turn_away().unwrap();
         for caller in callers {
             // One whose handshake was still under way hears of it only when it writes.
             let mut caller = caller.unwrap();

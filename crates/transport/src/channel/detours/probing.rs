@@ -1,0 +1,153 @@
+//! The trials that no channel asks for: the [check](crate::channel::reach) of a node, and the [tests](crate::channel::link_tests) of its links.
+
+use std::io::{self, ErrorKind};
+
+use shoal_engine::Process;
+use shoal_plan::Lane;
+
+use super::{Attempt, Purpose, Want};
+use crate::channel::limits::{DEEP_QUEUE_DELAY, HURRY_AFTER, LIKELY_RELAYS, SWEEP_CHECKS, SWEEP_WIDTH};
+use crate::channel::{Channels, Path, Route};
+use crate::link::{Clock, Ending, Link};
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// See [`Transport::check_reach`](shoal_engine::Transport::check_reach).
+    pub fn check_reach(&mut self) {
+        if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
+            return;
+        }
+        self.review_mtu();
+        let (nodes, mut has_begun) = (self.nodes_to_check(), false);
+        // One bad process there must not fail check after check.
+        let turn = self.cx.directory.node_of(self.cx.me) + self.cx.reach().open_checks();
+        for node in nodes {
+            let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
+            if let Some(listener) = self.pick_resident(node, turn)
+                && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
+            {
+                self.attempt(listener, Purpose::Check, path);
+                has_begun = true;
+            }
+        }
+        if !has_begun {
+            self.excuse_check();
+        }
+        self.detours.is_checking = true;
+        self.expect_tick(true);
+    }
+
+    /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.
+    pub(in crate::channel) fn return_check(&mut self, peer: Process) {
+        let [own, theirs] = [self.cx.me, peer].map(|process| self.cx.directory.node_of(process));
+        if self.cx.reach().open_checks() > 1
+            && !self.cx.directory.share_links(own, theirs)
+            && self.make_room_for_attempt(Want::Return)
+        {
+            self.attempt(peer, Purpose::Check, Path::Rail(self.cx.directory.rail(peer) as u8));
+            self.expect_tick(true);
+        }
+    }
+
+    /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
+    fn nodes_to_check(&mut self) -> Vec<usize> {
+        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
+        let mut others: Vec<_> = (0..living.len())
+            .filter(|&node| living[node] && !self.cx.directory.share_links(node, own))
+            .collect();
+        let (failures, is_other) =
+            (self.cx.reach().open_checks().saturating_sub(1), |it: &_| others.contains(it));
+        // The last node to answer may since have been lost, and the last that was heard may be the one that is cut off.
+        let answerer =
+            self.cx.reach().answerer().filter(|_| failures == 0 || failures > 2 && self.roll(2) == 0);
+        let contact = Some(self.cx.reach().contact()).filter(|_| self.roll(2) == 0);
+        let random = others.get(self.roll(others.len())).copied();
+        let likeliest = [answerer, contact, random].into_iter().flatten().find(is_other);
+        // Nodes with close numbers tend to share a switch.
+        others.sort_by_key(|node| node.abs_diff(own));
+        let width = others.len().div_ceil(SWEEP_CHECKS).clamp(1, SWEEP_WIDTH);
+        let sweep = failures
+            .checked_sub(1)
+            .filter(|&it| it < SWEEP_CHECKS)
+            .and_then(|it| others.chunks(width).nth(it));
+        likeliest
+            .into_iter()
+            .chain(sweep.into_iter().flatten().copied().filter(|&it| Some(it) != likeliest))
+            .collect()
+    }
+
+    /// Something other than the network has kept a check from passing.
+    pub(super) fn excuse_check(&self) {
+        self.cx.reach().excuse(self.cx.clock.now());
+    }
+
+    pub(super) fn oldest_test(&self) -> Option<(&u64, &Attempt<L::Stream>)> {
+        self.detours.attempts.iter().find(|(_, attempt)| attempt.purpose.tested().is_some())
+    }
+
+    /// Whether a test can begin, if need be in the place of one that is overdue.
+    pub(in crate::channel) fn has_room_for_test(&self) -> bool {
+        self.has_room_for_attempt()
+            || self
+                .oldest_test()
+                .is_some_and(|(_, it)| self.cx.running >= it.started_at + self.detours.test_time())
+    }
+
+    /// Begins the trial that a link's test makes in this `turn`. Returns whether it had a socket for that.
+    pub(in crate::channel) fn begin_test(&mut self, peer: Process, turn: usize) -> bool {
+        if !self.has_room_for_attempt() {
+            self.end_oldest_attempt();
+        }
+        let route = Route { peer, lane: Lane::Small };
+        let detour = match turn % 4 {
+            _ if turn == 0 => Some(self.cx.advice(peer).get().path).filter(|&path| path != Path::Direct),
+            // The agents may learn of a node's last link only after the search has passed the likely paths.
+            1 => self.search_step(route, turn / 4 % (LIKELY_RELAYS + self.cx.directory.rails())),
+            2 => None,
+            _ => self.search_step(route, turn / 2),
+        };
+        // Every other direct trial is signed, in case a stranger fills the peer's queue.
+        let purpose = Purpose::Test { peer, is_signed: turn % 8 == 2 };
+        self.expect_tick(true);
+        self.attempt_path(peer, purpose, detour.unwrap_or(Path::Rail(self.cx.directory.rail(peer) as u8)))
+    }
+
+    pub(super) fn advance_test(
+        &mut self,
+        number: u64,
+        mut test: Attempt<L::Stream>,
+        peer: Process,
+        outcome: io::Result<bool>,
+    ) {
+        let has_reached_peer = test.trial.is_open() && !test.path.is_relayed();
+        let is_excused = match &outcome {
+            Ok(true) => true,
+            // Trials may fail on a link that is only full or slow.
+            Ok(false) => {
+                let round_trip = self.cx.link.round_trip(&mut test.stream);
+                let is_slow = round_trip.unwrap_or(self.detours.round_trip) >= DEEP_QUEUE_DELAY;
+                has_reached_peer && (is_slow || self.cx.traffic(peer).is_queued(round_trip))
+                    || test.trial.is_held_by_relay
+            }
+            Err(error) if error.kind() == ErrorKind::InvalidData && !test.trial.has_found_no_room() => {
+                self.cx.tests(peer).note_damage();
+                false
+            }
+            // A listener that has no room resets its callers.
+            Err(_) => {
+                has_reached_peer && self.cx.running < test.started_at + HURRY_AFTER
+                    || test.trial.has_found_no_room()
+            }
+        };
+        if is_excused {
+            self.cx.tests(peer).note_pass(self.cx.clock.now());
+            self.detours.latest_path =
+                Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
+            self.end_attempts(|it| it.purpose.tested() == Some(peer));
+        }
+        if is_excused || outcome.is_err() {
+            self.cx.link.close(test.stream, Ending::Abort);
+        } else {
+            self.detours.attempts.insert(number, test);
+        }
+    }
+}
