@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import reference
 import wide_reference
-from history import Call, History
+from history import Call, Fault, History
 
 ERROR_LIMIT_S = 10
 RECOVERY_LIMIT_S = 30
@@ -220,9 +220,14 @@ def came_before(fault, call):
     return fault.at_s - (0 if fault.kind == "free" or fault.is_own else STAMP_LAG_S) <= call.exit_s
 
 
+def has_lasted(fault: Fault, at_s: float) -> bool:
+    """Whether a silence had been too long by then to be harmless."""
+    return min(at_s, fault.until_s) - fault.at_s + STAMP_LAG_S >= HARMLESS_PAUSE_S
+
+
 def excuses(fault, call, group):
     """A pause does so only once it has lasted. A silence does not for a group that was made long after its end."""
-    if fault.kind == "pause" and min(call.exit_s, fault.until_s) - fault.at_s + STAMP_LAG_S < HARMLESS_PAUSE_S:
+    if fault.kind == "pause" and not has_lasted(fault, call.exit_s):
         return False
     return came_before(fault, call) and group.made_s < fault.until_s + ERROR_LIMIT_S
 
@@ -473,14 +478,15 @@ def finalize_fails_for_a_cause(history) -> Iterator[str]:
 
 
 def stranded_ranks_do_not_guess(history) -> Iterator[str]:
-    """One may not succeed while another rank works. It may fail only if it was still cut off, or a call of the job had failed."""
+    """One may not succeed while another rank works. It may fail only if it had long been cut off, or a call of the job had failed."""
     members = [process for process in history.processes.values() if process.events["leave"]]
     has_error = any(call.error for group in history.groups.values() for call in group.calls)
     for number in stranded(history):
         events = history.processes[number].events
         cuts = [fault for fault in history.faults if fault.kind == "cut" and number in fault.victims]
-        was_cut_off = any(cut.until_s > events["leave"][0]["at_s"] for cut in cuts)
+        lasting = [cut for cut in cuts if cut.until_s > events["leave"][0]["at_s"]]
         for end in events["end"]:
+            was_cut_off = any(has_lasted(cut, end["at_s"]) for cut in lasting)
             working = [process.number for process in members if process.events["leave"][0]["at_s"] > end["at_s"]]
             if working and not end["error"]:
                 yield f"MPI_Finalize succeeded for process {number} before {working} had reached it"

@@ -1,6 +1,7 @@
 """The checker can fail: each test doctors the record of a real run, and wants one check to object."""
 
 import itertools
+import math
 import pickle
 import unittest
 from types import SimpleNamespace
@@ -249,7 +250,8 @@ class DoctoredRecords(Doctored):
         return events["end"][0]
 
     def test_status_zero_though_finalize_failed_for_a_rank_that_nobody_left_out(self) -> None:
-        self.strand(60)["error"] = 101
+        end = self.strand(60)
+        end.update(error=101, at_s=end["at_s"] + 7)
         self.assertFalse(list(checks.stranded_ranks_do_not_guess(self.history)))
         self.objects(checks.job_ends)
 
@@ -261,6 +263,23 @@ class DoctoredRecords(Doctored):
     def test_an_error_of_finalize_after_an_outage_that_failed_no_call(self) -> None:
         self.strand(0.1)["error"] = 101
         self.objects(checks.stranded_ranks_do_not_guess)
+
+    def test_an_error_of_finalize_for_a_short_cut_that_lasts_into_it(self) -> None:
+        self.strand(0.6)["error"] = 101
+        self.objects(checks.stranded_ranks_do_not_guess)
+
+    def test_only_a_machine_that_stays_cut_off_and_has_had_an_error_may_have_status_one(self) -> None:
+        process = self.history.processes[VICTIM]
+
+        def passes(kind: str = "cut", until_s: float = math.inf, error: int = 101, status: int = 1, others: int = 0) -> bool:
+            vars(self.history.faults[0]).update(kind=kind, until_s=until_s)
+            process.events["end"] = [{"error": error}]
+            self.history.ending.update(status=status, host_statuses={process.node: status, "other": others})
+            return not list(checks.job_ends(self.history))
+
+        self.assertTrue(passes())
+        doctored = [passes(kind="pause"), passes(until_s=1e12), passes(error=0), passes(status=137), passes(others=1)]
+        self.assertEqual(doctored, [False] * 5)
 
     def test_status_zero_from_an_emptied_machine_though_the_job_failed(self) -> None:
         self.history.processes[0].events["end"][0]["error"] = 101
@@ -474,6 +493,17 @@ class DoctoredTeamRecords(Doctored):
     def test_a_failure_of_another_class(self):
         checks.first_errors(self.team)[0].error = 16
         self.objects(team_checks.error_classes)
+
+    def test_only_the_agreement_of_a_rank_that_is_cut_off_may_lack_a_quorum(self) -> None:
+        call = checks.first_errors(self.team)[0]
+
+        def passes(name: str = "leg", kind: str = "cut", offset: int = 0, text: str = checks.NO_QUORUM) -> bool:
+            vars(call).update(call=name, error=16, text=text)
+            self.history.faults = [Fault(kind, {call.process + offset}, 0)]
+            return not list(team_checks.error_classes(self.history))
+
+        self.assertTrue(passes())
+        self.assertEqual([passes(name="barrier"), passes(kind="pause"), passes(offset=1), passes(text="")], [False] * 4)
 
     def test_a_crash_that_is_slow_to_reach_a_team(self):
         self.history.scenario.family = "team_crash"

@@ -98,6 +98,21 @@ class DoctoredScripts(unittest.TestCase):
         self.call("allreduce", self.shrunk).error = 101
         self.objects(script_checks.errors_have_a_cause)
 
+    def test_a_message_may_fail_only_for_a_peer_that_had_failed_to_make_its_group(self) -> None:
+        send, group = self.call("ssend", self.pairs), self.history.groups[self.pairs]
+        makings = [call for call in self.history.calls("dup") if call.slot == self.pairs]
+        claims = group.claims
+
+        def is_excused(absent: int | None = 1, failed: int | None = 1, delay_s: float = 0) -> bool:
+            group.claims = [claim for claim in claims if claim[0] != absent]
+            for call in makings:
+                call.error, call.entry_s = 101 * (call.process == failed), send.exit_s + delay_s
+            return script_checks.lacks_its_peer(self.history, send)
+
+        self.assertTrue(is_excused())
+        doctored = [is_excused(absent=None), is_excused(failed=None), is_excused(2, 2), is_excused(delay_s=1)]
+        self.assertEqual(doctored, [False] * 4)
+
     def test_a_healthy_rank_left_out(self):
         self.history.views[self.shrunk] = {(0, 1)}
         self.objects(script_checks.survivors_go_on)

@@ -440,10 +440,12 @@ static void lose_last_rank(bool is_atomic) {
     for (int other = 0; rank == size - 1 && other < rank; other++)
         OK(MPI_Recv(NULL, 0, MPI_INT, other, 0, WORLD, IGNORE));
     limit_last_rank(is_atomic ? 1000 : size * sizeof numbers - 1000, strike);
-    /* MPI_File_get_size would wait for the lock. */
     for (struct stat about; is_atomic && rank != size - 1 && stat("tide", &about) == 0 && about.st_size == 0;)
         usleep(1000);
     double start = MPI_Wtime();
+    /* No size may show an atomic write that is half done. The other ranks meet the lock first in their writes. */
+    if (is_atomic && rank != size - 1 && rank % 2)
+        EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_get_size(file, &(MPI_Offset){0}));
     EXPECT(MPIX_ERR_PROC_FAILED, (is_atomic ? MPI_File_write : MPI_File_write_all)(file, numbers, COUNT, MPI_INT, IGNORE));
     EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_close(&file));
     CHECK(MPI_Wtime() - start < 10, "the errors took %.1f s", MPI_Wtime() - start);

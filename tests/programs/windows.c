@@ -136,6 +136,12 @@ static void mistakes(void) {
     CHECK(MPI_Win_allocate_shared(local ? 8 : INTPTR_MAX, 1, MPI_INFO_NULL, node, &base, &window), "too large");
 }
 
+static void free_failed(MPI_Win *window, int earlier_error) {
+    int class = class_of(MPI_Win_free(window));
+    CHECK(class == class_of(earlier_error), "class %d after one of %d", class, class_of(earlier_error));
+    CHECK(*window == MPI_WIN_NULL, "free is never refused");
+}
+
 /* The last rank takes a lock and never gives it back. It raises the signal `argument`, or frees the window. */
 static void abandoned(void) {
     MPI_Win window;
@@ -163,7 +169,7 @@ static void abandoned(void) {
     CHECK(!signal || class_of(error) == MPIX_ERR_PROC_FAILED, "class %d", class_of(error));
     if (rank == 0 && signal == SIGSTOP)
         kill(word[holder], SIGKILL);
-    CHECK(MPI_Win_free(&window) && window == MPI_WIN_NULL, "it is freed, with an error");
+    free_failed(&window, error);
     size -= signal != 0; /* the survivors report as a job of their own */
     if (signal)
         finalize_class = MPIX_ERR_PROC_FAILED;
@@ -198,7 +204,7 @@ static void left_out(void) {
         CHECK(rank == sleeper ? class && class != MPI_ERR_RMA_SYNC : class == MPIX_ERR_PROC_FAILED,
               "call %zu gave class %d", call, class);
     }
-    CHECK(MPI_Win_free(&window) && window == MPI_WIN_NULL, "it is freed, with an error");
+    free_failed(&window, errors[5]);
     finalize_class = MPIX_ERR_PROC_FAILED;
 }
 

@@ -41,7 +41,7 @@ fn an_example_that_gives_up_says_why_and_fails() {
 
 #[test]
 fn the_examples_wait_out_an_outage() {
-    let model = Program::build("examples/c/model.c").job("30");
+    let model = Program::build("examples/c/model.c").job("1000");
     let survive = Program::fortran("survive", "-std=f2018 examples/fortran/survive.f90").job("");
     let script = repository().join("examples/python/pi.py");
     let pi = Program::at(built("python/bin/python", "make mpi4py")).job(script.to_str().unwrap());
@@ -49,7 +49,8 @@ fn the_examples_wait_out_an_outage() {
         for job in [model, survive, pi] {
             scope.spawn(|| {
                 let job = job.layout("2x1").options("--fault cut:link=0-1@500ms --fault heal@22s");
-                let run = job.out_of_turn(Duration::from_secs(300)).run();
+                // The model sleeps 100,000 times, which takes three minutes on a busy machine even with no fault.
+                let run = job.out_of_turn(Duration::from_secs(1200)).run();
                 assert!(run.stderr.contains("heal@22s applied"), "{run}");
                 assert!(run.status.success() && !run.stderr.contains("giving up"), "{run}");
             });

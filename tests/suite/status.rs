@@ -154,8 +154,7 @@ fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
 #[test]
 fn so_is_a_dead_node() {
     let job = Program::test("recovery").job("shrink_and_step").layout("3x2");
-    // Beside other jobs, late packets can pass for lost ones, and that verdict comes first.
-    let job = job.options("--fault kill:node=1@200ms").exclusive().start("stepping");
+    let job = job.options("--fault kill:node=1@200ms").start("stepping");
     let screen = shows(&job, &[], &["ranks 2-3 (node1) are gone"]);
     assert!(screen.starts_with("RUNNING, but ranks 2-3") || screen.starts_with("STRAGGLER"));
 }

@@ -77,6 +77,7 @@ pub const FIRST_WITH_DETOURS: u64 = 5_500_000_000_000;
 
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
+pub use outages::FIRST_WITH_DEATHS_AMONG_THREE_RACKS;
 
 /// From this seed on, new nodes apply to join, on every side of the faults.
 pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;

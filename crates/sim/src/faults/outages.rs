@@ -23,10 +23,16 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The last rack comes back at most this long after the first.
 const STAGGER: Duration = Duration::from_secs(4);
 
+/// For so long after a cut has healed, a rack may not have heard from the other side.
+const HEALING_UNHEARD: Duration = SECOND;
+
+/// Among three racks, only seeds from this one on have a death. Tests replay some of the earlier ones.
+pub const FIRST_WITH_DEATHS_AMONG_THREE_RACKS: u64 = super::FIRST_WITH_OUTAGES + 1_000_000_000;
+
 struct Plan {
     faults: Vec<(Fault, Range<Duration>)>,
     racks: usize,
-    killed: Option<Process>,
+    killed: Option<(Process, Duration)>,
     habits: Habits,
 }
 
@@ -48,6 +54,8 @@ pub struct Record {
     pub finishers: BTreeMap<Process, Vec<Process>>,
     /// The processes that were told that they were out.
     pub outcasts: BTreeMap<Process, Error>,
+    /// When any process first learnt that each was out.
+    out_at: BTreeMap<Process, Duration>,
     /// The communicator that has followed each, and its members.
     successors: BTreeMap<CommId, (CommId, Vec<Process>)>,
     /// The processes that have had a rank.
@@ -61,7 +69,9 @@ pub fn trial(seed: u64, tracing: bool) -> Tally {
     let (racks, nodes_per_rack) = (rng.usize(2..=5), pick(&mut rng, [1, 1, 2, 3, 8]));
     let layout = Layout::block(&vec![rng.usize(1..=2); racks * nodes_per_rack]);
     let setup = Setup { tracing, ..random_setup((layout, 1), &mut rng) };
-    let (plan, record) = (Plan::new(&setup, racks, &mut rng), RefCell::default());
+    // Of two racks, a death alone would give one a majority.
+    let may_kill = racks > 3 || racks == 3 && seed >= FIRST_WITH_DEATHS_AMONG_THREE_RACKS;
+    let (plan, record) = (Plan::new(&setup, racks, may_kill, &mut rng), RefCell::default());
     if tracing {
         println!("{setup:?}\n{:?}", plan.faults);
     }
@@ -77,11 +87,15 @@ pub async fn live(caller: Caller, habits: &Habits, record: &RefCell<Record>) {
     let (me, mut comm, mut legs) = (caller.me(), caller.world().await, 0);
     record.borrow_mut().workers.push(me);
     let members = |comm| caller.with(|engine| Vec::from_iter(engine.group(comm).processes()));
-    let vote = async |repeats: bool, start: &dyn Fn(&mut Engine<Port>) -> Request| loop {
+    let vote = async |comm, repeats: bool, start: &dyn Fn(&mut Engine<Port>) -> Request| loop {
         let since = caller.now();
         let result = caller.run(start).await;
         let has_no_quorum = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoQuorum);
         record.borrow_mut().note_vote(caller.now() - since, has_no_quorum);
+        let failed = caller.with(|engine| engine.failed(comm)).into_iter().map(|rank| members(comm)[rank]);
+        for process in failed.chain(caller.with(|engine| engine.is_excluded()).then_some(me)) {
+            record.borrow_mut().out_at.entry(process).or_insert(caller.now());
+        }
         if !(has_no_quorum && repeats) {
             return result;
         }
@@ -95,7 +109,7 @@ pub async fn live(caller: Caller, habits: &Habits, record: &RefCell<Record>) {
             caller.with(|engine| engine.revoke(comm));
         }
         let flags = u32::from(is_sound) | u32::from(caller.now() >= habits.end) << 1;
-        match vote(habits.repeats_agree, &|engine| engine.agree(comm, flags)).await {
+        match vote(comm, habits.repeats_agree, &|engine| engine.agree(comm, flags)).await {
             Ok(Outcome::Agreed { flags: 3, unacknowledged: None }) => break,
             Ok(Outcome::Agreed { flags: 1, unacknowledged: None }) => {
                 legs += 1;
@@ -103,9 +117,9 @@ pub async fn live(caller: Caller, habits: &Habits, record: &RefCell<Record>) {
             }
             _ => {}
         }
-        let mut result = vote(true, &|engine| engine.rebuild(comm)).await;
+        let mut result = vote(comm, true, &|engine| engine.rebuild(comm)).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::TooFewSpares) {
-            result = vote(true, &|engine| engine.shrink(comm)).await;
+            result = vote(comm, true, &|engine| engine.shrink(comm)).await;
         }
         match result {
             Ok(Outcome::Created(next)) => {
@@ -158,7 +172,7 @@ impl Record {
 }
 
 impl Plan {
-    fn new(setup: &Setup, racks: usize, rng: &mut Rng) -> Self {
+    fn new(setup: &Setup, racks: usize, may_kill: bool, rng: &mut Rng) -> Self {
         let nodes = setup.nodes.iter().max().map_or(0, |&last| last as usize + 1);
         let rack = |index: usize| (index..nodes).step_by(racks).collect();
         let (mut faults, mut calm_at) = (Vec::new(), Duration::ZERO);
@@ -176,9 +190,9 @@ impl Plan {
             }
             calm_at = start + length + stagger;
         }
-        // Among fewer racks, a death and a spare could give one a majority.
-        let killed = (racks > 3 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
-        faults.extend(killed.map(|it| (Fault::Kill(vec![it]), calm_at.mul_f64(rng.f64())..Duration::MAX)));
+        let killed = (may_kill && rng.bool())
+            .then(|| (rng.usize(..setup.nodes.len() - setup.spares), calm_at.mul_f64(rng.f64())));
+        faults.extend(killed.map(|(it, at)| (Fault::Kill(vec![it]), at..Duration::MAX)));
         let nap = pick(rng, [Duration::ZERO, Duration::ZERO, SECOND, 3 * SECOND]);
         Self {
             faults,
@@ -188,18 +202,27 @@ impl Plan {
         }
     }
 
-    /// Whether `process` was evicted, and ranks that withdrew had left another rack with a majority.
+    /// Whether `process` was evicted by a rack that was still cut off from it, and that had a majority by then. Ranks that
+    /// withdraw can give it one, and so can a spare.
     fn was_outvoted(&self, setup: &Setup, record: &Record, process: Process) -> bool {
         let fate = |it: Process| record.outcasts.get(&it).map(|error| error.kind);
-        let (withdrawn, mut electors): (Vec<Process>, Vec<_>) =
-            record.workers.iter().partition(|&&it| fate(it) == Some(ErrorKind::NoMajority));
-        electors.retain(|&it| Some(it) != self.killed);
+        let Some(&evicted_at) = record.out_at.get(&process) else { return false };
+        let is_gone = |it: Process| match self.killed {
+            Some((killed, at)) if killed == it => at <= evicted_at,
+            _ => fate(it) == Some(ErrorKind::NoMajority) && record.out_at[&it] <= evicted_at,
+        };
+        let electors = Vec::from_iter(record.workers.iter().copied().filter(|&it| !is_gone(it)));
         let rack_of = |it: Process| setup.nodes[it] as usize % self.racks;
         let has_majority =
             |rack| 2 * electors.iter().filter(|&&it| rack_of(it) == rack).count() > electors.len();
-        fate(process) == Some(ErrorKind::Evicted)
-            && !withdrawn.is_empty()
-            && (0..self.racks).any(|rack| rack != rack_of(process) && has_majority(rack))
+        // A rack has the number of its first node.
+        self.faults.iter().any(|(fault, span)| {
+            let Fault::Cut { from, to, .. } = fault else { return false };
+            let outvotes = |[winner, loser]: [usize; 2]| loser == rack_of(process) && has_majority(winner);
+            fate(process) == Some(ErrorKind::Evicted)
+                && (span.start..span.end + HEALING_UNHEARD).contains(&evicted_at)
+                && [[from[0], to[0]], [to[0], from[0]]].into_iter().any(outvotes)
+        })
     }
 
     /// `missed` counts the ranks that have said that they did not repeat an agree which succeeded.
@@ -210,7 +233,8 @@ impl Plan {
             outcasts.len() == missed + outvoted && !(self.habits.repeats_agree && missed > 0),
             "an outage put out {outcasts:?}"
         );
-        for process in (0..setup.nodes.len() - setup.spares).filter(|&it| Some(it) != self.killed) {
+        let killed = self.killed.map(|(process, _)| process);
+        for process in (0..setup.nodes.len() - setup.spares).filter(|&it| Some(it) != killed) {
             assert!(
                 finishers.contains_key(&process) || outcasts.contains_key(&process),
                 "process {process} hangs"

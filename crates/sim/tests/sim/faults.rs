@@ -407,6 +407,33 @@ fn a_revocation_that_follows_another_notice_leaves_its_node_at_once() {
     simulation.run(60 * second);
 }
 
+/// The seeds' oracle excuses a node whose processes are all killed within 200 us of a revocation. These are the bounds of that.
+#[test]
+fn a_revocation_outlives_its_rank_given_an_instant_or_a_survivor_on_its_node() {
+    let second = Duration::from_secs(1);
+    for (sizes, revoker, delay_us) in [([2, 1], 2, 200), ([2, 2], 2, 0), ([2, 2], 3, 0)] {
+        let (revoked_at, has_heard) = (Cell::new(None), Cell::new(false));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(second).await;
+            if caller.me() == revoker {
+                caller.with(|engine| engine.revoke(world));
+                revoked_at.set(Some(caller.now()));
+            } else if caller.me() == 0 {
+                caller.finish(caller.receive(world, Some(1), None, 0)).await.unwrap_err();
+                has_heard.set(true);
+            }
+            caller.compute(20 * second).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&sizes), 0), program);
+        while revoked_at.get().is_none() && simulation.step(2 * second) {}
+        while simulation.step(revoked_at.get().unwrap() + Duration::from_micros(delay_us)) {}
+        simulation.kill(revoker);
+        while simulation.step(11 * second) {}
+        assert!(has_heard.get(), "rank {revoker} of {sizes:?} was killed after {delay_us} us");
+    }
+}
+
 /// Rank 0 revokes while its node hears nothing, from 1 s on. Rank 1 waits for rank 2, which only computes.
 /// The other nodes, if any, hear both. `is_link_cut` breaks the way from rank 0's node to rank 1's too.
 fn a_deaf_node_revokes(sizes: &[usize], revoked_s: u32, is_link_cut: bool) {

@@ -75,6 +75,37 @@ fn when_a_node_is_cut_off_while_a_link_elsewhere_is_broken() {
     }
 }
 
+/// The link between nodes 1 and 2 has no way round, so the ten seconds run from when `spoil` breaks it.
+fn a_link_breaks_for_good_and_a_side_is_cut_off(spoil: fn(&mut Simulation)) {
+    let run = |(delay_ms, side): (u64, &[usize])| {
+        let faults: [Fault; 3] =
+            [(0, &|it| it.refuse_relays()), (0, &spoil), (delay_ms, &|it| isolate(it, side))];
+        let errors = errors(&[1; 5], &faults);
+        let limit = Duration::from_millis(delay_ms) + PROMISED;
+        assert!(errors.iter().all(|it| it.is_some_and(|at| at <= limit)), "late even for the second fault");
+        (errors, delay_ms)
+    };
+    let delays = (500..8000).step_by(250);
+    let runs = Vec::from_iter(delays.flat_map(|it| [(it, &[4][..]), (it, &[1]), (it, &[1, 2])]).map(run));
+    for (errors, delay_ms) in runs {
+        assert_in_time(&errors, &[0, 1, 2, 3, 4], delay_ms);
+    }
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "with the last fault after")]
+fn when_a_cut_link_has_no_way_round_and_any_side_is_cut_off() {
+    a_link_breaks_for_good_and_a_side_is_cut_off(|it| it.set_cut(1, 2, true));
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "with the last fault after")]
+fn when_a_damaging_link_has_no_way_round_and_any_side_is_cut_off() {
+    a_link_breaks_for_good_and_a_side_is_cut_off(|it| it.damage(1, Damage::EveryFrameTo(2)));
+}
+
 #[test]
 fn when_a_node_that_damages_its_data_is_cut_off_before_anybody_says_so() {
     let errors =

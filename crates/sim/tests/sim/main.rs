@@ -23,6 +23,7 @@ mod forgotten;
 mod founding;
 mod futility;
 mod generations;
+mod idle_links;
 mod idle_receives;
 mod in_a_row;
 mod joins;

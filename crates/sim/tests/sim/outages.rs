@@ -20,6 +20,14 @@ fn an_outage_that_heals_leaves_nobody_out() {
     assert!(errors.min(recoveries).min(recruits) > seeds / 10, "the faults are too tame: {tally:?}");
 }
 
+#[test]
+fn nor_does_one_of_three_racks_in_which_a_rank_dies() {
+    (0..300).into_par_iter().for_each(|seed| {
+        faults::run(faults::FIRST_WITH_DEATHS_AMONG_THREE_RACKS + seed, false)
+            .unwrap_or_else(|it| panic!("{it}"));
+    });
+}
+
 /// Runs `program` on two nodes, whose link is cut from the first second until `healed_at`.
 fn with_a_cut(spares: usize, healed_at: Duration, program: impl AsyncFn(Caller)) -> Vec<String> {
     let setup = Setup { spares, ..Setup::new(&Layout::block(&[1, 1]), 0) };

@@ -111,8 +111,7 @@ fn finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken() {
     assert_eq!(finalized.get(), 4);
 }
 
-#[test]
-fn a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies() {
+fn a_member_leaves_is_acknowledged_and_dies(is_acknowledged_again: bool) {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         if caller.me() == 3 {
@@ -128,11 +127,23 @@ fn a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies() 
         assert_eq!(agree().await, None);
         caller.compute(20 * SECOND).await;
         assert_eq!(caller.with(|engine| engine.failed(world)), [3]);
-        // Its death is news, and only a later acknowledgement excuses that.
-        assert_eq!(caller.with(|engine| engine.acknowledge(world, 4)), 1);
-        caller.run(Engine::finalize).await.unwrap();
+        if is_acknowledged_again {
+            assert_eq!(caller.with(|engine| engine.acknowledge(world, 4)), 1);
+        }
+        let blamed = caller.run(Engine::finalize).await.err().map(|error| (error.kind, error.culprit()));
+        assert_eq!(blamed, (!is_acknowledged_again).then_some((ErrorKind::ProcessFailed, Some(3))));
     };
     Simulation::new(&Setup::new(&Layout::block(&[2, 2]), 0), program).run(PROMISED);
+}
+
+#[test]
+fn a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies() {
+    a_member_leaves_is_acknowledged_and_dies(true);
+}
+
+#[test]
+fn its_death_fails_finalizing_if_it_was_acknowledged_only_while_it_lived() {
+    a_member_leaves_is_acknowledged_and_dies(false);
 }
 
 /// Processes 0 and 1 wait only for each other, and those who know of the revocation have forgotten the group.

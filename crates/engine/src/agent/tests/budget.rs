@@ -35,9 +35,18 @@ fn assert_within_budget(cluster: &Cluster, for_victim: usize, for_others: usize)
         for (verb, counts) in [("sent", &site.sent), ("was sent", &site.received)] {
             let sums = (0..counts.len()).map(|first| counts[first..].iter().take(WINDOW_SECONDS).sum());
             let most: usize = sums.max().expect("every node has traffic");
-            assert!(most <= per_second * WINDOW_SECONDS, "node {node} {verb} {counts:?} in each second");
+            assert!(
+                most <= per_second * WINDOW_SECONDS,
+                "node {node} {verb} over {per_second} a second: {counts:?}"
+            );
         }
     }
+}
+
+/// For a known issue, in which the victim is sent up to `known` packets a second.
+fn assert_no_worse_and_then_within_budget(cluster: &Cluster, known: usize) {
+    assert_within_budget(cluster, known, PACKETS_PER_SECOND);
+    assert_within_budget(cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -61,23 +70,27 @@ fn when_a_node_is_frozen_and_wakes() {
     assert_within_budget(&cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
+/// A known issue. Once it is mended, expect no panic.
 #[test]
+#[should_panic(expected = "node 617 was sent over 200")]
 fn when_all_wait_for_a_message_from_one_node() {
     let mut cluster = started();
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
-    assert_within_budget(&cluster, 440, PACKETS_PER_SECOND);
+    assert_no_worse_and_then_within_budget(&cluster, 440);
 }
 
+/// A known issue. Once it is mended, expect no panic.
 #[test]
+#[should_panic(expected = "node 617 was sent over 200")]
 fn when_the_node_that_all_wait_for_loses_power() {
     let mut cluster = started();
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.sites[VICTIM].state = State::Off;
     cluster.run(8.0);
     assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
-    assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
+    assert_no_worse_and_then_within_budget(&cluster, 330);
 }
 
 #[test]
@@ -103,7 +116,9 @@ fn when_one_node_is_late_for_a_collective() {
 
 /// Calls are stalled in 16 scattered communicators, and in each the victim has 18 neighbours. It has none of the
 /// communicators, and tells all the askers that it is shown.
+/// A known issue. Once it is mended, expect no panic.
 #[test]
+#[should_panic(expected = "node 617 was sent over 200")]
 fn when_one_node_lacks_many_scattered_communicators() {
     let (mut cluster, mut rng) = (started(), fastrand::Rng::with_seed(1));
     let mut askers: Vec<_> = others().collect();
@@ -129,7 +144,7 @@ fn when_one_node_lacks_many_scattered_communicators() {
     assert!(askers.iter().all(|&node| cluster.sites[node].view.stall_queries.len() == 1));
     cluster.run(3.0);
     assert_eq!(cluster.sites[VICTIM].view.stall_queries, shown);
-    assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
+    assert_no_worse_and_then_within_budget(&cluster, 330);
 }
 
 /// Each run of the agent saves what is known of every node, so needless ones cost more than the packets do.

@@ -196,8 +196,19 @@ fn a_detour_bears_a_long_and_lossy_way() {
 /// Each trial takes about a second, as it does into a full port or between processes that wait for a core.
 #[test]
 fn no_link_is_reported_while_one_slow_detour_after_another_passes_its_trial() {
+    two_relays_stop_in_turn(ms(100));
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "Report {")]
+fn nor_is_one_if_round_trips_take_400_ms() {
+    two_relays_stop_in_turn(ms(200));
+}
+
+fn two_relays_stop_in_turn(latency: Duration) {
     for seed in seeds(4) {
-        let mut job = Job::new(8, Weather { latency: ms(100), ..Weather::FINE }, seed);
+        let mut job = Job::new(8, Weather { latency, ..Weather::FINE }, seed);
         job.spoil(&[[0, 1]], CUT);
         job.send(0, 1, 5000);
         for _ in 0..2 {

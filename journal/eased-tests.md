@@ -1,0 +1,1 @@
+# Tests that had been eased
