@@ -12,7 +12,7 @@ Case: seed 29031 of the audit.
 
 **Cost.** None measured. The others may now get the exact data of a rank that exits with 0 and never finalizes, where they got an error.
 
-**Still open.** The same after a failing exit.
+**Still open.** The same after a failing exit. In [its test](../../tests/known/bad_link_to_an_exit_handler/README.md) the error comes when the handler ends, after 28 s, and with a status of 0 after 6.2 s (measured).
 
 **Attacked.** A second reader looked for a request that goes on at once while it still uses the program's memory, or with data that no seal vouches for, and found none.
 That was by reading and by the tests of `exiting.rs`. No new program was written for it, and seed 29031 was not run again. [The seals](sealed-collectives.md) had an attack of their own.

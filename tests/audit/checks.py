@@ -478,7 +478,7 @@ def finalize_fails_for_a_cause(history) -> Iterator[str]:
 
 
 def stranded_ranks_do_not_guess(history) -> Iterator[str]:
-    """One may not succeed while another rank works. It may fail only if it had long been cut off, or a call of the job had failed."""
+    """One may not succeed while another rank works. It may fail only if it had long been cut off, or some call had failed."""
     members = [process for process in history.processes.values() if process.events["leave"]]
     has_error = any(call.error for group in history.groups.values() for call in group.calls)
     for number in stranded(history):

@@ -39,10 +39,11 @@ static double seconds_for_each_tagged_message(int count) {
     return least / count;
 }
 
-/* Both counts are far beyond the credit for eager messages. */
+/* The two larger counts are far beyond the credit for eager messages. */
 static void growing_tags(void) {
-    double few = seconds_for_each_tagged_message(50000), many = seconds_for_each_tagged_message(200000);
-    CHECK(many < 3 * few, "%g s a message against %g s", many, few);
+    double few = seconds_for_each_tagged_message(5000), many = seconds_for_each_tagged_message(50000),
+           most = seconds_for_each_tagged_message(200000);
+    CHECK(many < 5 * few && most < 3 * many, "%g, %g and %g s a message", few, many, most);
 }
 
 enum { MANY = 30000 };

@@ -500,6 +500,30 @@ static void exiting(void) {
     exit(0);
 }
 
+static void announce_and_free_window(void) {
+    MPI_Send(NULL, 0, MPI_BYTE, 1, 0, WORLD);
+    MPI_Win_free(&window);
+    MPI_Finalize();
+}
+
+/* Rank 0 frees the window in an exit handler, which leaves its memory alone. Rank 1 gets from it meanwhile. */
+static void served_at_exit(void) {
+    char got[8];
+    open_window(sizeof got);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    fill(own, sizeof got, 1);
+    if (rank == 0) {
+        atexit(announce_and_free_window);
+        exit(0);
+    }
+    MPI_Recv(NULL, 0, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    bool is_served = !MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window) &&
+                     !MPI_Get(got, sizeof got, MPI_BYTE, 0, 0, sizeof got, MPI_BYTE, window) && !MPI_Win_unlock(0, window);
+    CHECK(is_served, "a valid access has failed");
+    CHECK(is_filled(got, sizeof got, 1), "wrong data");
+    close_window();
+}
+
 static char pending[1 << 20];
 
 /* With an `argument`, it first reuses the buffer of a pending get. */
@@ -571,6 +595,6 @@ static void never_freed(void) {
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(transfers), CASE(requests),  CASE(counters), CASE(outside),        CASE(mistakes),
                                  CASE(flood),     CASE(computing), CASE(fault),    CASE(freed_in_epoch), CASE(freed_early),
-                                 CASE(revoked),   CASE(racing),    CASE(exiting),  CASE(freed_at_exit),  CASE(never_freed)};
+                                 CASE(revoked),   CASE(racing),    CASE(exiting), CASE(served_at_exit),  CASE(freed_at_exit),  CASE(never_freed)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

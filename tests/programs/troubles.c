@@ -170,6 +170,14 @@ static void pass_late_halo(void) {
     step(WORLD);
 }
 
+/* The same, but all others take as long. */
+static void pass_timely_halo(void) {
+    if (rank != 1)
+        usleep(100 * 1000);
+    pass_late_halo();
+}
+
+static void timely_halos(void) { repeat(pass_timely_halo); }
 static void late_halos(void) { repeat(pass_late_halo); }
 static void only_steps(void) { repeat(agree_on_step); }
 static void only_sums(void) { repeat(sum_field); }
@@ -197,6 +205,6 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
                           CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved),
                           CASE(deadlocked), CASE(late_halos), CASE(stoppable), CASE(gated), CASE(waits_for_either),
-                          CASE(wildcards)};
+                          CASE(wildcards), CASE(timely_halos)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use shoal_tests::{Job, Program, Run};
+use shoal_tests::{Job, Program, Run, repository};
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(50);
@@ -94,6 +94,24 @@ fn ranks_that_crash_are_respawned_until_the_vacancies_run_out() {
     assert_finishes(&job.run(), 8);
     assert_fails(job.clone().env("SHOAL_TIMEOUTS", "off").run(), "0 spares are left");
     assert_fails(job.env("SHOAL_VACANCIES", "2").run(), "3 ranks are missing and 2 spares are left");
+}
+
+/// The first processes alone need more files than the soft limit, and their replacements need more still.
+#[test]
+fn respawns_do_not_use_up_the_launchers_files() {
+    let job = losing(!1).env("AT", "5").layout("1x32").options("--respawn");
+    let run = job.limits("--nofile=64:4096").run();
+    assert!(run.status.success() && run.stdout.matches("of 32 passed").count() == 32, "{run}");
+}
+
+#[test]
+fn a_machine_that_wakes_after_its_job_has_failed_for_want_of_a_spare_ends_too() {
+    let wrapper = Program::at(repository().join("tests/programs/freeze_with_rank.sh"));
+    let job = wrapper.job(&format!("2 25 {} loop", Program::test("resilient").path().display()));
+    let runs = job.env("VICTIMS", "4").env("SIGNAL", "19").env("AT", "35").layout("1x1").run_on_machines(4);
+    let all = String::from_iter(runs.iter().map(Run::to_string));
+    assert!(all.contains("frozen") && all.contains("0 spares are left"), "{all}");
+    assert!(runs.iter().all(|run| !run.status.success()), "{all}");
 }
 
 /// The job has eight nodes and two spare ones. Each time that it has lost a node, a launcher of its own brings another.

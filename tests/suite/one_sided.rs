@@ -114,6 +114,14 @@ fn a_rank_that_exits_serves_no_memory_that_its_handlers_may_have_freed() {
     }
 }
 
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a valid access has failed")]
+fn a_window_is_served_until_an_exit_handler_frees_it() {
+    let run = Program::test("one_sided").job("served_at_exit").layout("2x1").run();
+    assert!(run.status.success(), "{run}");
+}
+
 #[test]
 fn an_exit_handler_may_free_a_window_but_gets_no_data_of_an_earlier_get() {
     for case in ["freed_at_exit 0", "freed_at_exit 1"] {

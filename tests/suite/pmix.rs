@@ -30,13 +30,6 @@ fn an_abort_ends_every_task_even_one_that_is_stopped() {
     assert_aborted(&job.run_under_open_mpi("", 12));
 }
 
-#[test]
-#[ignore = "a known issue: in this mode Open MPI's launcher sometimes deadlocks, with or without Shoal"]
-fn so_it_does_if_open_mpi_lets_ranks_fail() {
-    let job = Program::test("slurm").job("aborted");
-    assert_aborted(&job.run_under_open_mpi("--runtime-options recoverable", 12));
-}
-
 #[track_caller]
 fn assert_aborted(run: &shoal_tests::Run) {
     assert!(matches!(run.status.code(), Some(7 | KILLED)), "{run}");

@@ -64,6 +64,15 @@ fn waiting_in_a_call_for_a_late_rank_does_not_count_as_lateness() {
     assert_eq!(named.collect::<Vec<_>>(), [(1, true)], "{status}");
 }
 
+#[test]
+fn a_healthy_job_with_long_steps_has_no_culprit() {
+    shows(
+        &Program::test("troubles").job("timely_halos").layout("3x2").start("troubled"),
+        &["RUNNING: no"],
+        &[],
+    );
+}
+
 /// Any other finding would take precedence over these two verdicts.
 #[test]
 fn a_healthy_job_has_no_stall_and_no_slow_link() {

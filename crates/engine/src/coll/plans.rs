@@ -243,11 +243,26 @@ mod tests {
 
     #[test]
     fn one_short_sum_on_each_of_three_groups_fits_the_budget_among_32_768_scattered_ranks() {
+        fits_the_budget_on_three_groups(&sum(1));
+    }
+
+    fn fits_the_budget_on_three_groups(call: &Call) {
         let peer_table = shuffled((0..512).flat_map(|node| [node; 64]).collect(), 0);
         let mut comms = [(); 3].map(|()| Plans::default());
-        let sums = || comms.iter_mut().for_each(|plans| _ = start(plans, &peer_table, &sum(1)));
-        let bytes = allocation_counter::measure(sums).bytes_current;
+        let calls = || comms.iter_mut().for_each(|plans| _ = start(plans, &peer_table, call));
+        let bytes = allocation_counter::measure(calls).bytes_current;
         assert!(bytes <= 4 << 20, "over the budget: {} KiB", bytes >> 10);
+    }
+
+    /// A known issue. Once it is mended, expect no panic.
+    #[test]
+    #[should_panic(expected = "over the budget")]
+    fn so_does_one_long_scan() {
+        let reduction = Reduction { element_bytes: 8, ordered: true };
+        fits_the_budget_on_three_groups(&Call::new(
+            Collective::Scan { reduction, is_exclusive: false },
+            8 << 20,
+        ));
     }
 
     #[test]

@@ -55,7 +55,7 @@ pub struct Transit {
 }
 
 impl Transit {
-    pub fn is_waiting(&self) -> bool {
+    fn is_waiting(&self) -> bool {
         self.arrived < self.needed
     }
 }
@@ -79,15 +79,8 @@ impl World {
         ends.map_or(route, |[from, to]| Route { from, to, ..route })
     }
 
-    pub(super) fn note_doomed_frame(&mut self, process: Process, damage: Option<Damage>) {
-        if damage == Some(Damage::EveryFrame) {
-            self.hosts[process].doomed_frames.push(self.agenda.now());
-        }
-    }
-
     /// A channel is given a frame.
     pub fn note_frame(&mut self, route: Route, header: &Header) {
-        self.note_doomed_frame(route.from, self.hosts[route.from].damage);
         let now = self.running_time(route.from);
         let transit = self.transits.entry(route).or_default();
         if !transit.is_waiting() {

@@ -84,8 +84,6 @@ pub struct Host {
     pub transits: Vec<Range<Duration>>,
     /// When its TCP was waiting out a timeout, for such a packet that was lost at random.
     pub timeouts: Vec<Range<Duration>>,
-    /// When frames began to wait in its channels while all that it sent was being damaged.
-    pub doomed_frames: Vec<Duration>,
     pub single_copy: Vec<(Memory, usize)>,
     pub recalls: u64,
     pub has_new_view: bool,
@@ -272,9 +270,6 @@ impl World {
     }
 
     pub fn set_damage(&mut self, process: Process, damage: Option<Damage>) {
-        if self.transits.iter().any(|(route, transit)| route.from == process && transit.is_waiting()) {
-            self.note_doomed_frame(process, damage);
-        }
         self.hosts[process].damage = damage;
     }
 

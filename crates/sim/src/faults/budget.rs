@@ -1,22 +1,16 @@
 //! "No node sends or is sent more than 200 control packets a second, averaged over 5 s, whatever the number of ranks
 //! and communicators. An error or a rebuild may add a few packets for each node of the job."
-//! So may a stalled call in a large job.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::history::{Activity, History, Incident, Wait};
-use super::schedule::Fault;
+use super::history::{Activity, History};
 use super::troubles::PROMISED;
 use crate::fabric::{BUDGET_SECONDS, PacketCounts};
 
 /// What a node may send, and be sent, while nothing happens.
 pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
-
-/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 370 at 512.
-const UNHURRIED_NODES: usize = 256;
-const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.
 const PACKETS_PER_NODE_AND_EVENT: u32 = 6;
@@ -27,18 +21,14 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// Returns the highest rate.
 pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 2]]) -> u32 {
     let (events, mut most) = (events(history), 0);
-    let stalls = stalls(history);
-    let hurried_packets = (control.len().saturating_sub(UNHURRIED_NODES) * BUDGET_SECONDS * 2 / 3) as u32;
     for (node, counts) in control.iter().enumerate() {
         for (verb, counts) in ["sent", "was sent"].into_iter().zip(counts) {
             for (second, packets) in counts.windows().enumerate() {
                 let [start, end] = [second, second + BUDGET_SECONDS].map(|at| Duration::from_secs(at as u64));
                 let events = events.iter().filter(|event| event.start < end && event.end >= start).count();
                 let extra = PACKETS_PER_NODE_AND_EVENT * (events * control.len()) as u32;
-                let overlaps = |stall: &Range<Duration>| stall.start < end && stall.end >= start;
-                let for_a_stall = if stalls.iter().any(overlaps) { hurried_packets } else { 0 };
                 assert!(
-                    packets <= BUDGET_PACKETS_PER_SECOND * BUDGET_SECONDS as u32 + extra + for_a_stall,
+                    packets <= BUDGET_PACKETS_PER_SECOND * BUDGET_SECONDS as u32 + extra,
                     "node {node} of {} {verb} {packets} control packets from {start:?} to {end:?}, with {events} errors and agreements",
                     control.len()
                 );
@@ -47,29 +37,6 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
         }
     }
     most.div_ceil(BUDGET_SECONDS as u32)
-}
-
-/// When some wait had lasted long enough to be reported. The spans do not overlap.
-fn stalls(history: &History) -> Vec<Range<Duration>> {
-    // A wait has no end on record if its process died in it.
-    let death = |process| {
-        let kills = |it: &&Incident| {
-            matches!(it.fault, Fault::Kill(_) | Fault::PowerOff(_)) && it.victims().contains(&process)
-        };
-        history.incidents.iter().filter(kills).map(|it| it.span.start).min().unwrap_or(Duration::MAX)
-    };
-    let end = |wait: &Wait| wait.end.as_ref().map_or_else(|| death(wait.process), |end| end.0);
-    let spans = history.waits.iter().map(|it| it.since + STALL..end(it));
-    let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
-    spans.sort_unstable_by_key(|span| span.start);
-    spans.dedup_by(|next, kept| {
-        let overlaps = next.start <= kept.end;
-        if overlaps {
-            kept.end = kept.end.max(next.end);
-        }
-        overlaps
-    });
-    spans
 }
 
 /// When each fault, each team's error and each agreement was being dealt with. To finalize is to agree.

@@ -285,16 +285,11 @@ impl<'a> Judge<'a> {
     }
 
     /// When the first thing happened that could make a call fail.
-    fn first_cause(
-        &self,
-        wait: &Wait,
-        at: Duration,
-        start_of: impl Fn(&Incident) -> Duration,
-    ) -> Option<Duration> {
+    fn first_cause(&self, wait: &Wait, at: Duration) -> Option<Duration> {
         let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
         let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
         let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
-        let faults = troubles.felt(at).map(start_of);
+        let faults = troubles.felt(at).map(|incident| incident.span.start);
         faults.chain(troubles.first_left_at).chain(deeds).min().filter(|&since| since <= at)
     }
 
@@ -378,14 +373,7 @@ impl<'a> Judge<'a> {
         if result.is_ok() && ended_at.saturating_sub(since) <= PROMISED {
             return Duration::ZERO;
         }
-        // In weather a call may run for many seconds before it has a frame for a bad link. Until then it is held to its pace.
-        let start_of = |incident: &Incident| match (&incident.fault, pace_in_weather) {
-            (&Fault::Damage(culprit), Some(pace)) if !self.needs(wait, incident, result) => {
-                pace.meets_damage_at(culprit, incident.span.start).unwrap_or(incident.span.start)
-            }
-            _ => incident.span.start,
-        };
-        let doomed_at = self.doomed_at(wait, since, ended_at, result, start_of);
+        let doomed_at = self.doomed_at(wait, since, ended_at, result);
         let all_entered_at = self.all_entered_at(wait).unwrap_or(Duration::MAX);
         let undisturbed_at = all_entered_at.max(last_fault(self.incidents_in(wait), ended_at));
         let due = doomed_at.unwrap_or(Duration::MAX).min(undisturbed_at).max(since).min(ended_at);
@@ -399,7 +387,7 @@ impl<'a> Judge<'a> {
                 (doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)), quiet_since)
             }
             Err(_) => {
-                let first_cause = self.first_cause(wait, ended_at, start_of).unwrap_or_default();
+                let first_cause = self.first_cause(wait, ended_at).unwrap_or_default();
                 (doomed_at.unwrap_or(due), first_cause.max(quiet_since))
             }
         };
@@ -432,7 +420,6 @@ impl<'a> Judge<'a> {
         since: Duration,
         ended_at: Duration,
         result: &Result<(), Error>,
-        start_of: impl Fn(&Incident) -> Duration,
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
         let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| wait.needs(member));
@@ -458,7 +445,7 @@ impl<'a> Judge<'a> {
                 (Activity::Wildcard(sender), Fault::BlackHole { .. }) => {
                     history.entered_at((id, wait.meeting.1 - 1), sender)?.max(incident.span.start)
                 }
-                _ => start_of(incident),
+                _ => incident.span.start,
             };
             let is_needed = self.needs(wait, incident, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };

@@ -25,11 +25,6 @@ impl<'a> Pace<'a> {
         Self { hosts, longest_call: Cell::default(), transits: RefCell::default() }
     }
 
-    /// When a frame of `process` first waited for the damage that began at `start`.
-    pub fn meets_damage_at(&self, process: usize, start: Duration) -> Option<Duration> {
-        self.hosts[process].doomed_frames.iter().copied().find(|&at| at >= start)
-    }
-
     /// This comes after all other checks, so that a seed which is known to fail it is still held to them.
     pub fn no_call_took_over_a_minute(&self) {
         let time = self.longest_call.get();

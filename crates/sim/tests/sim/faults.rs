@@ -71,7 +71,7 @@ fn failing_for(reason: &str, seeds: &[u64]) -> Vec<u64> {
 #[test]
 #[should_panic(expected = "these seeds are slow")]
 fn no_call_takes_a_minute_though_it_makes_many_round_trips_on_a_lossy_link() {
-    let slow = failing_for("a call took over a minute", &[1522, 13_334, 30_243, 88_000_088]);
+    let slow = failing_for("a call took over a minute", &[1522, 13_334, 30_243, 88_000_088, 880_000_458]);
     assert!(slow.is_empty(), "these seeds are slow: {slow:?}");
 }
 
@@ -182,7 +182,7 @@ fn seeds_with_many_nodes_that_once_broke_the_budget() {
 /// See journal/bugs/news-took-six-hops.md.
 #[test]
 #[ignore = "large"]
-fn a_stall_among_407_nodes_keeps_within_its_allowance() {
+fn a_stall_among_407_nodes_keeps_within_the_budget() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_100_035, 1);
 }
 
@@ -196,13 +196,6 @@ fn so_does_one_among_203() {
 #[ignore = "large"]
 fn and_one_among_397() {
     all_pass(3_000_880_000_004, 1);
-}
-
-/// See journal/long-runs.md.
-#[test]
-#[ignore = "large"]
-fn a_long_transpose_in_bad_weather_ends_in_time() {
-    all_pass(2_000_880_000_458, 1);
 }
 
 /// See journal/bugs/quick-votes.md.
