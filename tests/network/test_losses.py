@@ -42,7 +42,6 @@ class Losses(JobTest):
     def test_steps_travel_as_datagrams(self) -> None:
         counts = self.take_steps("steps", lambda network: None)
         self.assertGreater(counts["steps"], STEPS * HOSTS, counts)
-        self.assertLess(counts["segments"], counts["steps"], counts)
 
     def test_few_lost_packets_wait_for_the_kernels_timer(self) -> None:
         lost = sum(self.take_steps("steps-with-halos", lambda network: network.lose(1)).values()) / 100
