@@ -380,7 +380,7 @@ doc-tests: test-programs
 simulated-tests: nextest test-programs
 	@nice $(RUN_TESTS) --filterset '($(CHOSEN)) & ($(SIMULATED))'
 
-known-issues: all hydra open-mpi mpi4py build/audit-workload build/audit-player
+known-issues: all hydra open-mpi mpi4py build/audit-workload build/audit-player build/network-trials
 	tests/install.sh test long-tests known-issues
 	python3 tests/known/check.py $(ISSUES)
 

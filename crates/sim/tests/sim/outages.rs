@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_engine::{Engine, Error, ErrorKind, Outcome};
-use shoal_plan::Layout;
+use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::OUTAGE_DEADLINE;
 use shoal_sim::faults::{self, FIRST_WITH_OUTAGES, Tally};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -26,6 +26,51 @@ fn nor_does_one_of_three_racks_in_which_a_rank_dies() {
         faults::run(faults::FIRST_WITH_DEATHS_AMONG_THREE_RACKS + seed, false)
             .unwrap_or_else(|it| panic!("{it}"));
     });
+}
+
+/// All nodes lose the network at 1 s, and each is back at its own time. They meet in barriers, and shrink after the first
+/// error. That must keep everybody, and give a communicator that works.
+fn one_shrink_is_enough(nodes: usize, back_at: impl Fn(usize) -> Duration) {
+    let program = async |caller: Caller| {
+        let barrier = async |comm| caller.finish(caller.collective(comm, Call::BARRIER, &[])).await;
+        let world = caller.world().await;
+        while barrier(world).await.is_ok() {
+            caller.compute(SECOND / 10).await;
+        }
+        caller.with(|engine| engine.revoke(world));
+        let next = loop {
+            match caller.run(|engine| engine.shrink(world)).await {
+                Ok(Outcome::Created(next)) => break next,
+                other => assert_eq!(other.unwrap_err().kind, ErrorKind::NoQuorum),
+            }
+        };
+        assert_eq!(caller.place_in(next).1, nodes, "a node was left out");
+        // The others then wait long enough to look for a silence.
+        caller.compute(u32::from(caller.me() == 0) * SECOND / 2).await;
+        barrier(next).await.unwrap();
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&vec![1; nodes]), 0), program);
+    let mut links = Vec::from_iter((0..nodes).flat_map(|a| (0..a).map(move |b| (a, b))));
+    let healed_at = |&(a, b): &(usize, usize)| back_at(a).max(back_at(b));
+    links.sort_by_key(healed_at);
+    for is_cut in [true, false] {
+        for link in &links {
+            while simulation.step(if is_cut { SECOND } else { healed_at(link) }) {}
+            simulation.set_cut(link.0, link.1, is_cut);
+        }
+    }
+    simulation.run(30 * SECOND);
+}
+
+#[test]
+fn a_node_that_is_back_five_seconds_after_a_short_outage_is_kept() {
+    one_shrink_is_enough(4, |node| if node == 3 { 10 * SECOND } else { 5 * SECOND });
+}
+
+#[test]
+fn the_communicator_that_is_made_after_an_outage_does_not_fail_for_it() {
+    (0..30).into_par_iter().for_each(|step| one_shrink_is_enough(24, |_| 10 * SECOND + step * SECOND / 27));
 }
 
 /// Runs `program` on two nodes, whose link is cut from the first second until `healed_at`.
