@@ -12,7 +12,8 @@ Case: seed 29031 of the audit.
 
 **Cost.** None measured. The others may now get the exact data of a rank that exits with 0 and never finalizes, where they got an error.
 
-**Still open.** The same after a failing exit.
+**After a failing exit** the engine still stands still. There the waiting node's [test of the link](link-unseen-while-its-peer-computes.md) finds the fault: after 8.8 s, where it took 28 (measured, one run).
+`so_is_one_that_brings_no_large_packets_to_a_peer_that_stands_still` in the channels' link_tests.rs holds that.
 
 **Attacked.** A second reader looked for a request that goes on at once while it still uses the program's memory, or with data that no seal vouches for, and found none.
 That was by reading and by the tests of `exiting.rs`. No new program was written for it, and seed 29031 was not run again. [The seals](sealed-collectives.md) had an attack of their own.

@@ -34,3 +34,6 @@ Two nodes with no way round have no neighbour in common, so one of them has lost
 | Round trips of 1.4 s, with losses | A connect of half a second excuses the test |
 
 With 48 files, those losses, a cut link and a stopped peer all at once, a first search still fails at times: it did in one of the first 21 seeds.
+
+The first version also slowed a transpose among 32 hosts into a port of 2 Mbit/s: three jobs had not ended after 240 s, where those without it took about 150.
+So a test whose connect meets a queue now sends no padding, and relays are tried only after three direct trials.

@@ -64,6 +64,15 @@ fn waiting_in_a_call_for_a_late_rank_does_not_count_as_lateness() {
     assert_eq!(named.collect::<Vec<_>>(), [(1, true)], "{status}");
 }
 
+#[test]
+fn a_healthy_job_with_long_steps_has_no_culprit() {
+    shows(
+        &Program::test("troubles").job("timely_halos").layout("3x2").start("troubled"),
+        &["RUNNING: no"],
+        &[],
+    );
+}
+
 /// Any other finding would take precedence over these two verdicts.
 #[test]
 fn a_healthy_job_has_no_stall_and_no_slow_link() {
@@ -154,8 +163,7 @@ fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
 #[test]
 fn so_is_a_dead_node() {
     let job = Program::test("recovery").job("shrink_and_step").layout("3x2");
-    // Beside other jobs, late packets can pass for lost ones, and that verdict comes first.
-    let job = job.options("--fault kill:node=1@200ms").exclusive().start("stepping");
+    let job = job.options("--fault kill:node=1@200ms").start("stepping");
     let screen = shows(&job, &[], &["ranks 2-3 (node1) are gone"]);
     assert!(screen.starts_with("RUNNING, but ranks 2-3") || screen.starts_with("STRAGGLER"));
 }

@@ -451,6 +451,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn advance(&mut self, number: u64, mut attempt: Attempt<L::Stream>) {
+        if let Some(peer) = attempt.purpose.tested()
+            && self.meets_queue(&mut attempt, peer)
+        {
+            self.cx.link.close(attempt.stream, Ending::Abort);
+            return self.pass_test(peer);
+        }
         let was_open = attempt.trial.is_open();
         let outcome = attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number));
         if !was_open && attempt.trial.is_open() {

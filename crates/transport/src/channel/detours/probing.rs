@@ -100,6 +100,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let route = Route { peer, lane: Lane::Small };
         let detour = match turn % 4 {
             _ if turn == 0 => Some(self.cx.advice(peer).get().path).filter(|&path| path != Path::Direct),
+            // A relay cannot see that the peer's port is full, so the link itself is tried first.
+            _ if turn == 1 && (self.detours.latest_path.is_none() || self.cx.traffic(peer).has_queue()) => {
+                None
+            }
             // The agents may learn of a node's last link only after the search has passed the likely paths.
             1 => self.search_step(route, turn / 4 % (LIKELY_RELAYS + self.cx.directory.rails())),
             2 => None,
@@ -111,23 +115,35 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.attempt_path(peer, purpose, detour.unwrap_or(Path::Rail(self.cx.directory.rail(peer) as u8)))
     }
 
+    /// Whether a test's connect has just opened on a link that is full or slow. Trials may fail there with no fault, and their padding would fill it further.
+    pub(super) fn meets_queue(&mut self, test: &mut Attempt<L::Stream>, peer: Process) -> bool {
+        if test.path.is_relayed()
+            || test.trial.is_open()
+            || !self.cx.link.is_open(&mut test.stream).unwrap_or(false)
+        {
+            return false;
+        }
+        let (timed, traffic) = (self.cx.link.round_trip(&mut test.stream), self.cx.traffic(peer));
+        traffic.note_round_trip(timed);
+        traffic.is_queued(timed) || timed.unwrap_or(self.cx.running - test.started_at) >= DEEP_QUEUE_DELAY
+    }
+
+    pub(super) fn pass_test(&mut self, peer: Process) {
+        self.cx.tests(peer).note_pass(self.cx.clock.now());
+        self.end_attempts(|it| it.purpose.tested() == Some(peer));
+    }
+
     pub(super) fn advance_test(
         &mut self,
         number: u64,
-        mut test: Attempt<L::Stream>,
+        test: Attempt<L::Stream>,
         peer: Process,
         outcome: io::Result<bool>,
     ) {
         let has_reached_peer = test.trial.is_open() && !test.path.is_relayed();
         let is_excused = match &outcome {
             Ok(true) => true,
-            // Trials may fail on a link that is only full or slow.
-            Ok(false) => {
-                let round_trip = self.cx.link.round_trip(&mut test.stream);
-                let is_slow = round_trip.unwrap_or(self.detours.round_trip) >= DEEP_QUEUE_DELAY;
-                has_reached_peer && (is_slow || self.cx.traffic(peer).is_queued(round_trip))
-                    || test.trial.is_held_by_relay
-            }
+            Ok(false) => test.trial.is_held_by_relay,
             Err(error) if error.kind() == ErrorKind::InvalidData && !test.trial.has_found_no_room() => {
                 self.cx.tests(peer).note_damage();
                 false
@@ -139,10 +155,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             }
         };
         if is_excused {
-            self.cx.tests(peer).note_pass(self.cx.clock.now());
             self.detours.latest_path =
                 Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
-            self.end_attempts(|it| it.purpose.tested() == Some(peer));
+            self.pass_test(peer);
         }
         if is_excused || outcome.is_err() {
             self.cx.link.close(test.stream, Ending::Abort);

@@ -44,6 +44,14 @@ fn a_link_with_no_way_round_is_found_in_time_whichever_way_it_fails() {
 }
 
 #[test]
+fn so_is_one_that_brings_no_large_packets_to_a_peer_that_stands_still() {
+    let mut job = Job::new(3, Weather::FINE, 0);
+    job.members[1].mode = Mode::Stopped;
+    job.world().bad_links.extend([0, 2].map(|from| ([from, 1], Some(1000))));
+    assert!(job.wait_for(&[1], ms(9500)).is_some());
+}
+
+#[test]
 fn links_with_a_way_round_are_not_broken_however_many_they_are() {
     for (loss, seed) in [0, 100].into_iter().cycle().zip(seeds(8)) {
         let mut job = Job::new(24, Weather { loss, ..Weather::FINE }, seed);

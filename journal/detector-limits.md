@@ -1,0 +1,42 @@
+# What stays open in finding failures, and why
+
+One timer must be quick and never wrong. Within 10 s, a queue of seconds, a process with no core and a fault can all look alike. Every attempt here was simulated.
+
+## Slow, lossy and full links
+
+| Known issue | Tried | Outcome |
+|---|---|---|
+| Large packets of one pair are lost beside flows that struggle | A struggle sets the stall back only to 2.4 s | Still late, and flows stayed slowed for over a minute |
+| | The same, and flows yield even with no queue | Still late, and flows on a merely lossy link slowed down |
+| | No flow struggles without a queue | Still late |
+| Blocked ports on a full link | Let the crowd connect | In time, but [rejected before](bugs/blocked-ports.md): it ends the pacing of connects on full links |
+| Behind deep or overflowing queues, a link is reported before a detour passes, or with no fault | Excuse a search while any link of the process has a deep queue | All three tests in damage.rs still fail |
+| | Excuse it once a trial's connect has taken half a second | The same |
+
+A detour needs four round trips before any data moves. Behind queues of 4 s that is 16 s, and by 10 s a link with no way round must be reported.
+That is what `transpose_cut_link_found_late` stages, on 512 nodes with links of 2 Mbit/s.
+Earlier attempts are in the files on [deep queues](bugs/deep-queues.md), [size limits](bugs/size-limit-beside-full-link.md), [resets](bugs/storms-of-resets.md), [a swamped node](bugs/swamped-node.md) and [detours](detours.md#traced).
+
+## Too few cores
+
+A process that gets no core for 7 s cannot be told from a stopped one, and one that has none cannot return its error. No rule mends either. Probably for that reason, and not traced:
+
+- plain faults were reported after 10.2 to 11.5 s, and once a link with a way round after 41 s, at loads of up to 1,000;
+- 7 of 32,640 ranks [waited over 2 s](real-machines.md#the-second-57-machines) for a refusal, which waits for nobody else, and about 130 needless detours were announced;
+- a killed rank of idle priority was called paused, since it had yet to run and exit.
+
+The report [gives up on starved ranks](bugs/report-blames-innocent-ranks.md), since more patience would make `MPI_Finalize` late after a fault.
+
+## Machines that crash in a cut
+
+A launcher leaves once any node has taken the news of its deaths. To stay until a living node has would mend this case, and was not built.
+When a whole job crashes, the launchers leave as they go, so one that has missed another's deaths sees just what it would of a cut. It would hold up the end of a common failure for ten minutes.
+
+## Control traffic
+
+A node that 1,000 wait for must be asked by each in time, and each now also tests its link, with about ten packets every 1.2 s. The 10 s come first.
+
+## A lead that no longer shows
+
+One call once took 26.6 s for a cut of 8 s, perhaps since each new channel first tried a relay that was out of date. [An earlier fix](bugs/few-files-stall-a-job-after-an-outage.md) ends such advice.
+`advice_that_is_out_of_date_holds_up_only_the_first_new_channel` holds that, and passed with no further change.
