@@ -15,5 +15,5 @@ agreements use it as their relay. A node that nobody has answered for 1.5 s find
 
 **Attacked.** A second reader broke it twice (simulated). Among 1,000 nodes the link was found too late, and among 200 a node whose other links worked one way kept to those.
 The search mends both, and a ping no longer displaces a gateway that answers. A gateway that loses power did no harm. The tests are in `agent::tests::second_reader`.
-Among 1,000 nodes the search has one round, so one lost packet can still cost the node its place. That is a [known issue](../../README.md#known-issues), and `also_if_that_link_loses_one_packet` is expected to fail.
-No mend has been tried.
+Among 1,000 nodes the search had one round, so one lost packet could still cost the node its place.
+It now has two at every size, and `also_if_that_link_loses_one_packet`, which was expected to fail, passes. A node that is cut off among 1,000 sends 2,000 pings in 4 s, where it sent 1,000 in 2.

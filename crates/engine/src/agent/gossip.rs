@@ -24,8 +24,8 @@ use super::error_broadcasts::{ErrorBroadcasts, Offer};
 use super::failure_detector::{FailureDetector, Heartbeat, Listing};
 use super::limits::{
     ANSWERS_PER_TICK, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
-    PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS,
-    STATUS_PACKETS, SUSPECT_PINGS, TICK,
+    PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_ROUND_TICKS,
+    SEARCH_ROUNDS, STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
 use super::packet::{Body, Budget, fill, size_of_encoded};
 use super::{Context, JobMap};
@@ -203,7 +203,7 @@ impl Gossip {
         self.unanswered_ticks += 1;
         let Some(tick) = self.unanswered_ticks.checked_sub(SEARCH_AFTER_TICKS) else { return };
         let steps = tick * job.nodes() / SEARCH_ROUND_TICKS..(tick + 1) * job.nodes() / SEARCH_ROUND_TICKS;
-        let steps = steps.take_while(|&step| step < SEARCH_PINGS.clamp(job.nodes(), 2 * job.nodes()));
+        let steps = steps.take_while(|&step| step < SEARCH_ROUNDS * job.nodes());
         let is_untried = |node: &Node| {
             *node != job.node
                 && detector.living_nodes().contains(*node)

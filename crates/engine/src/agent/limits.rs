@@ -97,8 +97,8 @@ pub const GATEWAY_TICKS: usize = 5;
 /// A node that nobody has answered for the first of these times pings all others, within the second.
 pub const SEARCH_AFTER_TICKS: usize = 15;
 pub const SEARCH_ROUND_TICKS: usize = 20;
-/// A searching node makes a second round, within this many pings in all, in case a ping was lost.
-pub const SEARCH_PINGS: usize = 900;
+/// A searching node makes a second round, in case a ping was lost.
+pub const SEARCH_ROUNDS: usize = 2;
 /// How soon news that a neighbour has not acknowledged is sent again. Each further wait is twice as long.
 pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 /// How many times news is sent again. After that the regular pings carry the news.

@@ -83,9 +83,7 @@ fn one_of_1000_nodes_is_still_heard_with_one_link_left() {
     assert_stays(1000, [500, 497], |_| false);
 }
 
-/// A known issue: among so many, its search for that link has room for only one ping to each node.
 #[test]
-#[should_panic(expected = "taken for silent")]
 fn also_if_that_link_loses_one_packet() {
     let (mut cluster, [lonely, hub], mut is_first) = (started(1000, 0), [500, 497], true);
     for _ in 0..24 {
