@@ -35,5 +35,7 @@ Two nodes with no way round have no neighbour in common, so one of them has lost
 
 With 48 files, those losses, a cut link and a stopped peer all at once, a first search still fails at times: it did in one of the first 21 seeds.
 
-The first version also slowed a transpose among 32 hosts into a port of 2 Mbit/s: three jobs had not ended after 240 s, where those without it took about 150.
+The first version may also have slowed a transpose among 32 hosts into a port of 2 Mbit/s: three jobs had not ended after 240 s, where those without it took about 150.
 So a test whose connect meets a queue now sends no padding, and relays are tried only after three direct trials.
+**That is not settled.** On a crowded machine the case still passed 240 s. Side by side, both builds moved as much data through the port. But in one such pair, with a minute's start-up for lack of cores,
+this build took a healthy node for paused and the old one finished. That was not traced. A [listed stall](error-late-after-two-faults.md) could explain it, so tests of a link that has a queue are no longer listed.

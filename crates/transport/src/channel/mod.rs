@@ -422,7 +422,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && !it.has_only_envelopes()
         };
         let channels = self.channels.values().filter(|it| is_in_doubt(it));
-        let stalls = channels.map(|it| (it.route.peer, it.watchdog.stall)).chain(self.link_tests.doubts());
+        let doubts = self.link_tests.doubts().filter(|&(peer, _)| !self.cx.traffic(peer).has_queue());
+        let stalls = channels.map(|it| (it.route.peer, it.watchdog.stall)).chain(doubts);
         stalls.filter(|&(_, stall)| stall < limits::LINK_TIMEOUT).max_by_key(|&(peer, stall)| (stall, peer))
     }
 
