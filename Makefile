@@ -388,8 +388,9 @@ known-issues: all hydra open-mpi mpi4py build/audit-workload build/audit-player
 mount-tests: all
 	tests/install.sh known-issues
 	build/prefix/bin/mpicc tests/programs/file_losses.c -o build/file-losses
-	unshare --mount --pid --fork --kill-child --mount-proc sh tests/programs/two_mounts.sh \
-		build/prefix/bin/shoal run --layout 2x1 -- build/file-losses turns_on_two_mounts
+	$(CC) tests/programs/caching_mount.c $$(pkg-config --cflags --libs fuse3) -o build/caching-mount
+	for way in turns at_once; do unshare --mount --pid --fork --kill-child --mount-proc sh tests/programs/two_mounts.sh \
+		build/prefix/bin/shoal run --layout 2x1 -- build/file-losses $${way}_on_two_mounts || exit; done
 
 large-simulations:
 	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)

@@ -31,7 +31,9 @@ for target; do
         deb) need dh:debhelper dpkg-buildpackage:build-essential ;;
         package-tests) need modulecmd:environment-modules strace:strace gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf ;;
         lint) need shellcheck:shellcheck ;;
-        known-issues) need bindfs:bindfs fusermount3:fuse3 strace:strace gdb:gdb ;;
+        known-issues)
+            need bindfs:bindfs fusermount3:fuse3 strace:strace gdb:gdb
+            pkg-config --exists fuse3 2> /dev/null || missing="$missing libfuse3-dev" ;;
         io-tests)
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;

@@ -444,6 +444,18 @@ static void turns_on_two_mounts(void) {
     close_and_expect_size("server/log", 4);
 }
 
+/* So do these, and change the same page at once. A client that caches would write its old copy of the other's byte back. */
+static void at_once_on_two_mounts(void) {
+    char bytes[2];
+    OK(MPI_File_open(MPI_COMM_SELF, rank ? "d/page" : "c/page", MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+    OK(MPI_File_read_at(file, rank, bytes, 1, MPI_CHAR, IGNORE) || MPI_Barrier(WORLD));
+    OK(MPI_File_write_at(file, rank, "ab" + rank, 1, MPI_CHAR, IGNORE) || MPI_Barrier(WORLD));
+    OK(MPI_File_sync(file) || MPI_Barrier(WORLD) || MPI_File_sync(file));
+    OK(MPI_File_read_at(file, 0, bytes, 2, MPI_CHAR, IGNORE));
+    CHECK(!memcmp(bytes, "ab", 2), "the file has the bytes %d and %d", bytes[0], bytes[1]);
+    OK(MPI_File_close(&file));
+}
+
 /* Rank 0 stalls with the others' data in hand, and rank 2 crashes. */
 static void stalled_aggregator(void) {
     static char data[2][4096];
@@ -509,6 +521,7 @@ int main(int argc, char **argv) {
         CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job),
         CASE(two_failed_writes), CASE(records_with_longs), CASE(close_after_shrink), CASE(size_after_a_crash),
         CASE(slow_writer), CASE(job_beside_slow_writer), CASE(append_after_a_failed_close), CASE(turns_on_two_mounts),
+        CASE(at_once_on_two_mounts),
         CASE(stalled_aggregator), CASE(refused_nonblocking_write)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use shoal_os::range_lock::{RangeLock, is_locked};
 
 use crate::consensus::{Consensus, digest};
@@ -67,20 +68,38 @@ pub fn check_coherent(consensus: &Consensus, disk: &Disk, metadata: &Metadata, w
              or a file for each machine: cannot open {}",
             disk.path.display()
         ),
-        FileSystem::Incoherent(name) if layout.local_of(rank) == 0 => retry_while_in_use(|| {
-            if !claim(disk.descriptor(), cache, writes) {
+        FileSystem::Incoherent(name) => {
+            if writes
+                && !has_option(disk.descriptor(), "local_lock=none").unwrap_or(false)
+                && let Err(cause) = bypass_cache(disk.descriptor())
+            {
                 fail!(
-                    FileInUse,
-                    "{name} loses data when one machine writes a file that another has open, so close it there first: \
-                     cannot open {}",
+                    UnsupportedOperation,
+                    "the cache of {name} could undo another machine's writes, and cannot be bypassed ({cause}), \
+                     so use another disk: cannot open {}",
                     disk.path.display()
                 );
             }
-            Ok(())
-        }),
+            retry_while_in_use(|| {
+                if layout.local_of(rank) == 0 && !claim(disk.descriptor(), cache, writes) {
+                    fail!(
+                        FileInUse,
+                        "{name} loses data when one machine writes a file that another has open, so close it there first: \
+                         cannot open {}",
+                        disk.path.display()
+                    );
+                }
+                Ok(())
+            })
+        }
         _ => Ok(()),
     };
     consensus.check(check())
+}
+
+/// Sends the server just the bytes that are written, for a mount on which another machine may not see a [`claim`].
+fn bypass_cache(file: BorrowedFd) -> io::Result<()> {
+    Ok(fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT)?)
 }
 
 /// Shows other machines that the one with this `cache` has the file open, until it is closed. Returns false instead if
@@ -122,15 +141,15 @@ pub fn has_global_locks(file: BorrowedFd) -> bool {
     let ask = || -> io::Result<bool> {
         Ok(match rustix::fs::fstatfs(file)?.f_type as u32 {
             CEPH | GPFS => true,
-            LUSTRE => is_mounted_with(
-                "flock",
-                rustix::fs::fstat(file)?.st_dev,
-                &fs::read_to_string("/proc/self/mountinfo")?,
-            ),
+            LUSTRE => has_option(file, "flock")?,
             _ => matches!(FileSystem::of(file)?, FileSystem::Local(_)),
         })
     };
     ask().unwrap_or(false)
+}
+
+fn has_option(file: BorrowedFd, option: &str) -> io::Result<bool> {
+    Ok(is_mounted_with(option, rustix::fs::fstat(file)?.st_dev, &fs::read_to_string("/proc/self/mountinfo")?))
 }
 
 /// `mounts` has the format of proc_pid_mountinfo(5).
