@@ -216,14 +216,18 @@ static void window(void) {
     MPI_Win_free(&counter);
 }
 
-/* Valid programs with no collective before their first access. Each orders it after the restore in its own WAY. */
+/* Programs with no collective before their first access. Each orders it after the restore in its own WAY, but an older message does not. */
 static void ordered_access(void) {
     static long count, table;
     MPI_Win counter, tables;
     char way = *getenv("WAY");
     MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &counter);
     MPI_Win_create(&table, sizeof table, 1, MPI_INFO_NULL, WORLD, &tables);
+    if (way == 'o')
+        MPI_Send(NULL, 0, MPI_INT, rank ^ 1, 0, WORLD);
     MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
+    if (way == 'o')
+        MPI_Recv(NULL, 0, MPI_INT, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
     if (way == 'm')
         MPI_Sendrecv(NULL, 0, MPI_INT, rank ^ 1, 0, NULL, 0, MPI_INT, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
     MPI_Win used = way == 't' ? tables : counter;
@@ -240,10 +244,23 @@ static void kept_records(void) {
     static int records[STEPS + 1], count;
     while (next_step()) {
         while (count < step)
-            records[++count] = getc(forcing);
+            if ((records[++count] = forcing ? getc(forcing) : EOF) == EOF && forcing && setting("CLOSES"))
+                fclose(forcing), forcing = NULL;
         CHECK(records[step] == '0' + step || records[step] == EOF, "step %ld has record %c", step, records[step]);
         if (step == 1)
             run_on_rank_0("mv forcing old && ln -s old forcing");
+    }
+}
+
+/* Each pass finds its own place, and closes the stream before its last commit. */
+static void placed_records(void) {
+    if (setting("REOPENS"))
+        fclose(forcing), forcing = fopen("forcing", "r");
+    fseek(forcing, step, SEEK_SET);
+    while (next_step()) {
+        CHECK(getc(forcing) == '0' + step, "step %ld has another's record", step);
+        if (step == STEPS && !setting("REOPENS"))
+            fclose(forcing);
     }
 }
 
@@ -406,7 +423,7 @@ int main(int argc, char **argv) {
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
-        CASE(value_of_the_victim),
+        CASE(value_of_the_victim), CASE(placed_records),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

@@ -53,17 +53,36 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn a_message_from_before_the_restore_does_not_allow_an_access() {
+    assert_failed(&Site::new().run("WAY=older", "ordered_access"), "put a barrier in between");
+}
+
+#[test]
 fn an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused() {
     for way in ["message", "fence", "table"] {
         assert_recovered(&Site::new().run(&format!("WAY={way} VICTIMS=2"), "ordered_access"));
     }
 }
 
-#[test]
-fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
+fn site_with_forcing() -> Site {
     let site = Site::new();
     std::fs::write(site.path("forcing"), "123456789").unwrap();
-    assert_failed(&site.run("VICTIMS=2", "kept_records"), "a read has found nothing");
+    site
+}
+
+#[test]
+fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
+    for habit in ["", "CLOSES=1"] {
+        let run = site_with_forcing().run(&format!("VICTIMS=2 {habit}"), "kept_records");
+        assert_failed(&run, "a read has found nothing");
+    }
+}
+
+#[test]
+fn a_pass_may_close_a_stream_whose_place_it_has_set_or_open_it_again() {
+    for habit in ["", "REOPENS=1"] {
+        assert_recovered(&site_with_forcing().run(&format!("VICTIMS=2 {habit}"), "placed_records"));
+    }
 }
 
 #[test]

@@ -45,13 +45,16 @@ struct FirstValue {
 }
 
 /// What a rank's pass has done with windows. Each field has a bit for each window, the same on all ranks.
-/// If a window is in both, on any ranks, a restore could overwrite an access.
 #[derive(Default)]
 pub struct WindowUse {
     /// Those in which it has restored an array.
     pub restored: u64,
     /// Those that it has accessed after restoring an array, with no sign that the target had done so too.
     pub accessed_early: u64,
+    /// Those in which it has restored an array after it had sent a message.
+    pub restored_after_sending: u64,
+    /// Those that it has accessed with no such sign but a message.
+    pub accessed_on_a_message: u64,
 }
 
 /// This rank's checkpoints, and its copies of others'.
@@ -77,6 +80,8 @@ pub struct Checkpoints<'job> {
     seeds: Seeds,
     /// The count of collectives when the pass began.
     first_collectives: u64,
+    /// The same for the messages that this rank has sent.
+    first_sent: i64,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
@@ -112,6 +117,7 @@ impl<'job> Checkpoints<'job> {
             ever_restored: BTreeSet::new(),
             seeds: Seeds::default(),
             first_collectives: 0,
+            first_sent: 0,
             first_balance: 0,
             rack,
             lost_output: None,
@@ -196,9 +202,15 @@ impl<'job> Checkpoints<'job> {
         Ok(())
     }
 
-    /// The collectives from now on are the program's. A binding that makes its own in a pass calls it after those.
+    /// The collectives and messages from now on are the program's. A binding that makes its own in a pass calls it after those.
     pub fn enter_program(&mut self) {
         self.first_collectives = self.comm.all_collectives_called();
+        self.first_sent = self.comm.backlog().sent;
+    }
+
+    /// Whether this rank has sent another a message since the pass began.
+    pub fn has_sent(&self) -> bool {
+        self.comm.backlog().sent != self.first_sent
     }
 
     /// Restores the arrays that the checkpoint has with no bytes, and returns their names.
@@ -340,13 +352,14 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
-        let WindowUse { restored, accessed_early } = self.window_use;
+        let WindowUse { restored, accessed_early, restored_after_sending, accessed_on_a_message } =
+            self.window_use;
         let mut ranks_at = [
             0,
             0,
             0,
             (restored != 0).into(),
-            (accessed_early != 0).into(),
+            (accessed_early | accessed_on_a_message != 0).into(),
             self.seeds.is_any_overwritten().into(),
         ];
         ranks_at[occasion as usize] = 1;
@@ -356,11 +369,11 @@ impl<'job> Checkpoints<'job> {
         if overwriters > 0 {
             seeds.check(&self.comm)?;
         }
-        let mut windows = [restored, accessed_early];
+        let mut windows = [restored, accessed_early, restored_after_sending, accessed_on_a_message];
         if restorers > 0 && early_origins > 0 {
             self.comm.allreduce(InPlace, &mut windows, Operation::BitOr)?;
         }
-        if windows[0] & windows[1] != 0 {
+        if windows.chunks(2).any(|pair| pair[0] & pair[1] != 0) {
             fail!(
                 Misuse,
                 "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"

@@ -129,8 +129,10 @@ pub(crate) struct Worker<F: Fabric> {
     pub has_new_comm_error: bool,
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_unexpected_message: bool,
-    /// The messages that this process has sent to others and not cancelled, less those that its receives have matched.
-    pub message_balance: i64,
+    /// The messages that this process has sent to others and not cancelled.
+    pub messages_sent: i64,
+    /// Those from others that its receives have matched.
+    pub messages_received: i64,
     pub is_finalizing: bool,
     /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
     pub is_guarding: bool,
@@ -209,7 +211,8 @@ impl<F: Fabric> Worker<F> {
             outages: Outages::default(),
             has_new_comm_error: false,
             has_unexpected_message: false,
-            message_balance: 0,
+            messages_sent: 0,
+            messages_received: 0,
             is_finalizing: false,
             is_guarding: false,
             unguarded: None,

@@ -6,7 +6,9 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::OwnedFd;
 
+use crate::descriptor::{Checked, above_standard};
 use crate::exit::with_streams_of;
 use crate::fortran_units::Units;
 use crate::open_files::{OpenFile, borrow, check, list};
@@ -25,6 +27,8 @@ pub struct Bookmarks(Vec<(OpenFile, i64)>);
 pub struct Parked {
     file: OpenFile,
     offset: i64,
+    /// A copy of the descriptor, which still shows the place once the program has closed its own.
+    _witness: Checked<OwnedFd>,
     /// gfortran's runtime usually moves the descriptor only when the unit is next read, which then shows.
     is_descriptor_behind: bool,
 }
@@ -60,17 +64,23 @@ impl Parked {
         )
     }
 
-    /// Fails if the program has tried to read one of `all` where it was parked.
+    /// Fails if the program has tried to read one of `all` where it was parked, or has closed it there.
     pub fn check_unread(all: &[Self], spared: &OsStr) -> io::Result<()> {
         let files = if all.is_empty() { Vec::new() } else { list(spared)? };
-        let is_open = |parked: &&Self| files.iter().any(|file| is_same(file, &parked.file));
-        match all.iter().filter(is_open).find(|parked| parked.has_been_read()) {
+        match all.iter().find(|parked| parked.may_have_been_read(&files)) {
             Some(parked) => Err(io::Error::other(format!("a read has found nothing: {}", parked.advice()))),
             None => Ok(()),
         }
     }
 
-    fn has_been_read(&self) -> bool {
+    fn may_have_been_read(&self, files: &[OpenFile]) -> bool {
+        if !files.iter().any(|file| is_same(file, &self.file)) {
+            // A program that has opened the file again has chosen its start.
+            return files
+                .iter()
+                .filter(|file| file.inode == self.file.inode)
+                .all(|file| file.bytes < self.offset && !is_descriptor_before(file, self.offset));
+        }
         // SAFETY: the stream is lent.
         let has_tried = ask_stream(&self.file, |stream| unsafe { libc::feof(stream) != 0 })
             .unwrap_or_else(|| self.is_descriptor_behind && !is_descriptor_before(&self.file, self.offset));
@@ -89,7 +99,13 @@ fn park(file: OpenFile) -> io::Result<Option<Parked>> {
         units.seek(&file, offset)?;
     }
     let is_descriptor_behind = is_descriptor_before(&file, offset);
-    Ok((tell(&file) == Some(offset)).then_some(Parked { file, offset, is_descriptor_behind }))
+    let witness = Checked::keeping_locks(above_standard(|| borrow(file.descriptor).try_clone_to_owned())?);
+    Ok((tell(&file) == Some(offset)).then_some(Parked {
+        file,
+        offset,
+        _witness: witness,
+        is_descriptor_behind,
+    }))
 }
 
 /// The name does not count, since a file may be renamed while it is open.

@@ -7,7 +7,9 @@ use crate::{CommId, Engine, Fabric, Request};
 /// One process's unfinished messages.
 #[derive(Clone, Copy, Debug)]
 pub struct Backlog {
-    /// The messages that it has sent to others, less those that it has received. While no process sends, the sum over all
+    /// The messages that it has sent to others.
+    pub sent: i64,
+    /// The same, less those that it has received. While no process sends, the sum over all
     /// processes is the number that are on their way, wait for a receive or were lost.
     pub balance: i64,
     /// A message has come, and no receive has taken it.
@@ -39,7 +41,8 @@ impl<F: Fabric> Engine<F> {
         let is_receiving =
             |comm: &Comm<F>| comm.window.is_none() && comm.incoming.programs_receives().next().is_some();
         Backlog {
-            balance: self.worker.message_balance,
+            sent: self.worker.messages_sent,
+            balance: self.worker.messages_sent - self.worker.messages_received,
             has_unreceived: self.comms_in_use().any(|comm| comm.incoming.has_unexpected(any)),
             is_receiving: self.comms.iter().any(|(&id, comm)| id != CommId::JOB && is_receiving(comm)),
         }

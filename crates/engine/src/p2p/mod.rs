@@ -73,7 +73,7 @@ pub(crate) fn channel_tag(number: u64) -> Tag {
     FIRST_OWN_TAG + 3 * RANGE + number
 }
 
-/// What a message adds to [`Worker::message_balance`](crate::worker::Worker::message_balance). Those that make
+/// What a message adds to [`Worker::messages_sent`](crate::worker::Worker::messages_sent). Those that make
 /// communicators and channels may stay unreceived in a correct program, and a rank sees its own without counting.
 #[inline(always)]
 fn weight(tag: Tag, [from, to]: [Rank; 2]) -> i64 {

@@ -85,6 +85,7 @@ impl Baseline {
         self.members = world.group().clone();
         comm::replace_world(Some(world));
         if !is_first {
+            self.parked.clear();
             self.write_out_and_close(spared).map_err(of_system)?;
             self.parked = self.bookmarks.park_moved(spared).map_err(of_system)?;
         }

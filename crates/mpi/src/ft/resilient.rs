@@ -98,7 +98,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 code = unsafe { function(context) };
             });
             OWN_PASS.set(None);
-            checkpoints.window_use.accessed_early |= rma::rollback::take_accessed_early();
+            rma::rollback::take_accesses(&mut checkpoints.window_use);
             let pass = lock(&PASS).take().expect("only the loop ends a pass");
             match pass.fault {
                 Some(fault) => {
@@ -200,7 +200,11 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
         // An array moves by way of a count of 0. Any other second use of a name is refused.
         if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
             checkpoints.restore_region(&name, element, &region)?;
-            checkpoints.window_use.restored |= rma::rollback::note_restore(&region)?;
+            let windows = rma::rollback::note_restore(&region)?;
+            checkpoints.window_use.restored |= windows;
+            if windows != 0 && checkpoints.has_sent() {
+                checkpoints.window_use.restored_after_sending |= windows;
+            }
         }
         arrays.insert(name, region);
         Ok(())
@@ -209,7 +213,7 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
 
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
-        checkpoints.window_use.accessed_early |= rma::rollback::take_accessed_early();
+        rma::rollback::take_accesses(&mut checkpoints.window_use);
         check_at_rest(checkpoints).and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(|error| {
             if error.failure().is_some() {
                 error

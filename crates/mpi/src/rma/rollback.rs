@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use shoal::raw::window::Flavour;
 use shoal::{Rank, raw};
+use shoal_checkpoint::WindowUse;
 use shoal_os::Region;
 
 use super::{WINDOWS, Window};
@@ -30,6 +31,7 @@ static WATCH: Mutex<Option<Watch>> = Mutex::new(None);
 /// Whether `WATCH` is set, for the short paths.
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
 static ACCESSED_EARLY: AtomicU64 = AtomicU64::new(0);
+static ACCESSED_ON_A_MESSAGE: AtomicU64 = AtomicU64::new(0);
 
 /// Stands for the window in a set. Two windows may share one.
 fn bit_of(window: &Window) -> u64 {
@@ -91,13 +93,16 @@ pub fn note_access(window: &Window, target: Rank) {
     // After `MPI_Win_start`, the target itself has said that it is ready.
     let is_ready = target == comm.rank() || window.is_started();
     with_watch(|watch| {
-        if !is_ready && !watch.senders.contains(&comm.group().process(target)) {
-            ACCESSED_EARLY.fetch_or(bit_of(window) & !watch.fenced_windows, Relaxed);
+        if !is_ready {
+            let has_heard = watch.senders.contains(&comm.group().process(target));
+            let windows = if has_heard { &ACCESSED_ON_A_MESSAGE } else { &ACCESSED_EARLY };
+            windows.fetch_or(bit_of(window) & !watch.fenced_windows, Relaxed);
         }
     });
 }
 
-/// The windows that this rank has accessed after protecting an array, with no sign that the target had done so too.
-pub fn take_accessed_early() -> u64 {
-    ACCESSED_EARLY.swap(0, Relaxed)
+/// Moves what has been noted of this rank's accesses into `record`.
+pub fn take_accesses(record: &mut WindowUse) {
+    record.accessed_early |= ACCESSED_EARLY.swap(0, Relaxed);
+    record.accessed_on_a_message |= ACCESSED_ON_A_MESSAGE.swap(0, Relaxed);
 }

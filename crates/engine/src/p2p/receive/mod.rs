@@ -228,7 +228,7 @@ impl<M: Clone> Incoming<M> {
                     && bytes <= buffer.bytes
                 {
                     (inbox.turn, inbox.seen) = (number + 1, number + 1);
-                    worker.message_balance -= weight(tag, [source, peer_table.rank]);
+                    worker.messages_received += weight(tag, [source, peer_table.rank]);
                     worker.copy(payload, At(&buffer.memory, 0), bytes);
                     worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
                     self.posted.remove(place);
@@ -362,7 +362,7 @@ impl<M: Clone> Incoming<M> {
     ) {
         let Arrival { number, envelope, data, cost_bytes } = arrival;
         let (source, bytes) = (envelope.source, envelope.bytes.min(posted.buffer.bytes));
-        worker.message_balance -= weight(envelope.tag, [source, peer_table.rank]);
+        worker.messages_received += weight(envelope.tag, [source, peer_table.rank]);
         let (request, any_tag, buffer) =
             (posted.request, posted.pattern.tag.is_none(), Buffer { bytes, ..posted.buffer });
         let mut transfer = Transfer {

@@ -437,7 +437,7 @@ impl<M: Clone> Outbox<M> {
         peer_table: &PeerTable,
         message: Message<M>,
     ) {
-        worker.message_balance -= weight(message.tag, [peer_table.rank, self.to]);
+        worker.messages_sent -= weight(message.tag, [peer_table.rank, self.to]);
         message.end(worker, Ok(Outcome::Cancelled));
     }
 
@@ -527,7 +527,7 @@ impl<M: Clone> Outgoing<M> {
             && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data, owed_credit);
         if has_left {
             outbox.next_number += 1;
-            worker.message_balance += weight(tag, [peer_table.rank, to]);
+            worker.messages_sent += weight(tag, [peer_table.rank, to]);
         }
         has_left
     }
@@ -548,7 +548,7 @@ impl<M: Clone> Outgoing<M> {
         };
         let number = outbox.next_number;
         outbox.next_number += 1;
-        worker.message_balance += weight(tag, [peer_table.rank, to]);
+        worker.messages_sent += weight(tag, [peer_table.rank, to]);
         worker.requests.note_message(request, to, number);
         let message =
             Message { is_remote: outbox.is_remote, ..Message::new(number, tag, mode, data, guard, request) };

@@ -50,7 +50,7 @@ impl<M: Clone> Outgoing<M> {
             .announced
             .insert(number, Message::new(number, tag, SendMode::Standard, data.clone(), guard, request));
         outbox.last_traded = Some(number);
-        worker.message_balance += crate::p2p::weight(tag, [peer_table.rank, to]);
+        worker.messages_sent += crate::p2p::weight(tag, [peer_table.rank, to]);
         worker.requests.note_message(request, to, number);
         Some(())
     }

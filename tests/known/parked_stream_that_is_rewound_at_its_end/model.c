@@ -1,4 +1,4 @@
-/* Reads each inflow once, when first needed, and keeps it. It closes the file at its end, after which there is no more inflow. */
+/* Reads each inflow once, when first needed, and keeps it. The inflows repeat, so it rewinds the file at its end. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -6,8 +6,9 @@ static FILE *file;
 static int crashes;
 static long inflow(long step) {
     static long records[40], count;
-    while (file && count <= step)
-        if (fscanf(file, "%ld", &records[count++]) != 1) fclose(file), file = NULL;
+    while (count <= step)
+        if (fscanf(file, "%ld", &records[count]) == 1) count++;
+        else rewind(file);
     return records[step];
 }
 static int model(void *unused) {

@@ -1,4 +1,4 @@
-/* Rank 1 sends rank 0 a parameter, sets itself up, and protects its counter. Rank 0 adds to that at each step. */
+/* Rank 1 sets itself up, and protects its counter. Rank 0 has protected all its state earlier, and adds to that at each step. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -10,11 +10,9 @@ static int model(void *crashes) {
     int rank, is_spare;
     MPI_Win window;
     MPI_Comm_rank(WORLD, &rank), MPIX_Is_replacement(&is_spare);
-    MPI_Win_create(&count, 8, 8, MPI_INFO_NULL, WORLD, &window);
-    if (rank == 1) MPI_Send(&increment, 1, MPI_LONG, 0, 0, WORLD), usleep(500000);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
-    MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
-    if (rank == 0) MPI_Recv(&increment, 1, MPI_LONG, 1, 0, WORLD, MPI_STATUS_IGNORE);
+    MPI_Win_create(&count, 8, 8, MPI_INFO_NULL, WORLD, &window);
+    if (rank == 1) usleep(500000), MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
     while (step < 10) {
         if (rank == 0) {
             MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window);
