@@ -219,6 +219,38 @@ static void stores_after_being_left_out(void) {
     MPI_Win_free(&window);
 }
 
+/* Rank 2 leaves an orphan that has closed all its descriptors, and is then paused, or with an argument killed. */
+static void stores_of_a_failed_ranks_offspring(void) {
+    int unit, pid = getpid();
+    MPI_Aint bytes;
+    MPI_Comm rest;
+    allocate(rank ? 0 : 2 * sizeof(int));
+    MPI_Win_shared_query(window, 0, &bytes, &unit, &table);
+    if (rank == 2 && !fork()) {
+        if (fork())
+            _exit(0);
+        closefrom(0), alarm(60);
+        for (table[0] = getpid();; usleep(100))
+            table[1] = -1;
+    }
+    while (!table[1])
+        usleep(1000);
+    MPI_Bcast(&pid, 1, MPI_INT, 2, WORLD);
+    if (rank == 2)
+        hear(0), hear(1), raise(argument ? SIGKILL : SIGSTOP);
+    tell(2, 0);
+    CHECK(!MPIX_Comm_shrink(WORLD, &rest), "two are left");
+    MPI_Barrier(rest);
+    if (rank == 0) {
+        table[1] = 10;
+        usleep(300000);
+        CHECK(!kill(table[0], SIGKILL) && (argument || !kill(pid, SIGKILL)), "nobody has ended them");
+        CHECK(table[1] == 10, "it has %d", table[1]);
+    }
+    MPI_Win_free(&window);
+    size--;
+}
+
 static atomic_bool is_over;
 
 static void *keep_clearing(void *first_word) {
@@ -305,7 +337,7 @@ static void free_after_a_second_crash(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(stores_after_being_left_out), CASE(store_beside_a_long_put),
                           CASE(strided_get_over_two_attachments), CASE(swap_of_an_f90_integer),
-                          CASE(free_after_a_second_crash),
+                          CASE(free_after_a_second_crash), CASE(stores_of_a_failed_ranks_offspring),
                           CASE(gets_while_the_window_fails), CASE(free_without_a_member),
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),

@@ -65,6 +65,13 @@ fn nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out() {
 }
 
 #[test]
+fn the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed() {
+    for case in ["stores_of_a_failed_ranks_offspring", "stores_of_a_failed_ranks_offspring 1"] {
+        assert_eq!(run("1x3", case).assert_passed_with_status(0), 2);
+    }
+}
+
+#[test]
 fn a_store_beside_a_long_put_does_not_fail_the_window() {
     passes_on("1x20", "block", "window_completion", "store_beside_a_long_put");
 }

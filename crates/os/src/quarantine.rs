@@ -2,18 +2,23 @@
 //!
 //! Another process sends a signal to each of its threads. A thread runs the handler before any more of the program, and
 //! the handler maps private memory over the shared. So the process still finds its data there, and nobody sees its stores.
+//! The same is done to its [offspring](crate::offspring), which has inherited the memory and the handler.
 
+use std::cell::Cell;
 use std::collections::LinkedList;
 use std::ffi::{c_int, c_void};
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, Once, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fs, mem, process, ptr};
 
 use rustix::fs::fstat;
-use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
+use rustix::mm::{self, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
+use rustix::process::Pid;
 
+use crate::offspring::Offspring;
 use crate::{Region, Sibling};
 
 /// glibc keeps this signal for `setuid`, lets no program block it or wait for it, and ignores it from other processes.
@@ -31,23 +36,42 @@ pub(crate) struct Action {
     pub mask: u64,
 }
 
-static INSTALLED: Once = Once::new();
+/// The list that this process's children join. It is set as the handlers are installed.
+static OFFSPRING: OnceLock<(Option<KnownFile>, usize)> = OnceLock::new();
 static GLIBCS_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// A list, since that can be changed without calling the allocator, whose lock a thread may hold as the signal comes.
 static MAPPINGS: Mutex<LinkedList<Shared>> = Mutex::new(LinkedList::new());
 
+thread_local! {
+    /// Held across a fork, so that the child does not inherit the lock from a thread that it lacks.
+    static FORKING: Cell<Option<ManuallyDrop<Locked>>> = const { Cell::new(None) };
+}
+
 struct Shared {
     memory: Region,
-    /// The file's descriptor and identity, and the memory's offset in it.
-    file: Option<(RawFd, Identity, u64)>,
+    /// With the memory's offset in it.
+    file: Option<(KnownFile, u64)>,
     is_private: bool,
 }
 
-/// A device and an inode.
-type Identity = (u64, u64);
+/// A descriptor that the program may close or replace.
+#[derive(Clone, Copy, PartialEq)]
+struct KnownFile {
+    number: RawFd,
+    device: u64,
+    inode: u64,
+}
 
-fn identity(file: BorrowedFd) -> Option<Identity> {
-    fstat(file).ok().map(|about| (about.st_dev, about.st_ino))
+impl KnownFile {
+    fn new(file: BorrowedFd) -> Option<Self> {
+        let about = fstat(file).ok()?;
+        Some(Self { number: file.as_raw_fd(), device: about.st_dev, inode: about.st_ino })
+    }
+
+    fn if_unchanged(&self) -> Option<BorrowedFd<'_>> {
+        // SAFETY: a number that has been closed fails the check.
+        Some(unsafe { BorrowedFd::borrow_raw(self.number) }).filter(|&file| Self::new(file) == Some(*self))
+    }
 }
 
 /// Takes the mapping at this address off the list when it is dropped.
@@ -55,22 +79,34 @@ struct Listing(usize);
 
 /// Makes whole pages of shared memory private once this process is [put in quarantine](impose). They may lie in a `file`,
 /// at an offset.
-pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>) -> Region {
-    INSTALLED.call_once(install);
-    let file = file.and_then(|(file, offset)| Some((file.as_raw_fd(), identity(file)?, offset)));
+pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>, offspring: Offspring) -> Region {
+    OFFSPRING.get_or_init(|| {
+        install();
+        (KnownFile::new(offspring.file), offspring.local)
+    });
+    let file = file.and_then(|(file, offset)| Some((KnownFile::new(file)?, offset)));
     let mut entry = LinkedList::from([Shared { memory: memory.clone(), file, is_private: false }]);
     with_mappings(|mappings| mappings.append(&mut entry));
     let listing = Listing(memory.address());
     memory.guarded(listing)
 }
 
-/// No thread of `sibling` that wakes after this stores in the memory that it has [covered](cover). The process must not have
-/// ended, or its pid could be another's. Nothing is done unless this process has such memory too.
-pub fn impose(sibling: Sibling) {
+/// Neither `sibling` nor its `offspring` goes on storing in the memory that it has [covered](cover). The pid of one that
+/// `has_ended` could be another's. Nothing is done unless this process has such memory too.
+pub fn impose(sibling: Sibling, has_ended: bool, offspring: Option<Offspring>) {
     if with_mappings(|mappings| mappings.is_empty()) {
         return;
     }
-    let pid = sibling.0.as_raw_pid();
+    if !has_ended {
+        signal_threads(sibling.0);
+    }
+    for pid in offspring.map(Offspring::close).unwrap_or_default() {
+        signal_threads(pid);
+    }
+}
+
+fn signal_threads(pid: Pid) {
+    let pid = pid.as_raw_pid();
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let threads = threads.filter_map(|entry| entry.file_name().to_str()?.parse::<c_int>().ok());
     // The main thread needs no list, for which there may be no descriptor left.
@@ -92,38 +128,80 @@ impl Drop for Listing {
     }
 }
 
-/// The handler takes the same lock, so it must not run on a thread that has it.
 fn with_mappings<T>(work: impl FnOnce(&mut LinkedList<Shared>) -> T) -> T {
-    let (all, mut before) = (u64::MAX, 0u64);
+    work(&mut Locked::new().mappings)
+}
+
+/// The handler takes the same lock, so it must not run on a thread that has it. The fields are dropped in order.
+struct Locked {
+    mappings: MutexGuard<'static, LinkedList<Shared>>,
+    _mask: FormerMask,
+}
+
+impl Locked {
+    fn new() -> Self {
+        let mask = FormerMask(replace_mask(u64::MAX));
+        Self { mappings: MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner), _mask: mask }
+    }
+}
+
+struct FormerMask(u64);
+
+impl Drop for FormerMask {
+    fn drop(&mut self) {
+        replace_mask(self.0);
+    }
+}
+
+/// Unlike glibc's function, this can block [`SIGNAL`].
+fn replace_mask(mask: u64) -> u64 {
+    let mut former = 0u64;
     // SAFETY: both sets have the size that is given.
     unsafe {
         libc::syscall(
             libc::SYS_rt_sigprocmask,
             libc::SIG_SETMASK,
-            &raw const all,
-            &raw mut before,
+            &raw const mask,
+            &raw mut former,
             size_of::<u64>(),
         )
     };
-    let result = work(&mut MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner));
-    // SAFETY: as above.
-    unsafe {
-        libc::syscall(
-            libc::SYS_rt_sigprocmask,
-            libc::SIG_SETMASK,
-            &raw const before,
-            0usize,
-            size_of::<u64>(),
-        )
-    };
-    result
+    former
+}
+
+extern "C" fn before_fork() {
+    FORKING.set(Some(ManuallyDrop::new(Locked::new())));
+}
+
+extern "C" fn after_fork_in_parent() {
+    drop(FORKING.take().map(ManuallyDrop::into_inner));
+}
+
+extern "C" fn after_fork_in_child() {
+    let Some(mut locked) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
+    let Some(&(file, local)) = OFFSPRING.get().filter(|_| !locked.mappings.is_empty()) else { return };
+    match file.and_then(|file| Offspring { file: file.if_unchanged()?, local }.enrol()) {
+        Some(true) => {}
+        Some(false) => enter(&mut locked.mappings),
+        // Nobody could stop this process later, and a private copy would lose its stores without a word.
+        None => locked.mappings.iter().for_each(Shared::forbid_stores),
+    }
+}
+
+/// Goes into quarantine.
+fn enter(mappings: &mut LinkedList<Shared>) {
+    if !mappings.iter_mut().all(Shared::make_private) {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::raise(libc::SIGKILL) };
+    }
 }
 
 /// glibc has set its own handler by now, since the process has threads. That leaves the way back from a handler in the action.
 fn install() {
     let mut action = Action::default();
-    // SAFETY: the action has the kernel's layout, and the handler is written to run at any point of the program.
+    // SAFETY: the action has the kernel's layout, and the handlers are written to run at any point of the program.
     unsafe {
+        libc::pthread_atfork(Some(before_fork), Some(after_fork_in_parent), Some(after_fork_in_child));
         libc::syscall(libc::SYS_rt_sigaction, SIGNAL, 0usize, &raw mut action, size_of::<u64>());
         if action.handler > libc::SIG_IGN {
             GLIBCS_HANDLER.store(mem::replace(&mut action.handler, on_signal as Handler as usize), SeqCst);
@@ -149,9 +227,7 @@ pub(crate) fn obey(info: &libc::siginfo_t) -> bool {
             return false;
         }
         let errno = *libc::__errno_location();
-        if !with_mappings(|mappings| mappings.iter_mut().all(Shared::make_private)) {
-            libc::raise(libc::SIGKILL);
-        }
+        with_mappings(enter);
         *libc::__errno_location() = errno;
     }
     true
@@ -165,17 +241,21 @@ impl Shared {
         self.is_private
     }
 
+    fn forbid_stores(&self) {
+        // SAFETY: the library stores nothing there in a child.
+        _ = unsafe { mm::mprotect(self.start(), self.memory.len(), MprotectFlags::READ) };
+    }
+
     fn start(&self) -> *mut c_void {
         self.memory.target(0, self.memory.len()).cast()
     }
 
     /// This copies only the pages that are written. But the program may have closed the descriptor.
     fn map_file(&self) -> Option<()> {
-        let (number, known, offset) = self.file?;
-        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
-        // SAFETY: a number that has been closed fails the check. The new mapping has the contents of the old one.
+        let (file, offset) = self.file?;
+        let (file, flags) = (file.if_unchanged()?, MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE);
+        // SAFETY: the new mapping has the contents of the old one.
         unsafe {
-            let file = Some(BorrowedFd::borrow_raw(number)).filter(|&file| identity(file) == Some(known))?;
             mm::mmap(self.start(), self.memory.len(), Self::PROTECTION, flags, file, offset).ok().map(drop)
         }
     }

@@ -519,8 +519,9 @@ impl Transport<Region> for RealFabric {
     fn forget(&mut self, process: Process) {
         if let Some(local) = self.node.local(process) {
             self.node.forget(local);
-            if let Some(sibling) = self.node.sibling(local).filter(|_| !self.heartbeat.has_ended(local)) {
-                shoal_os::quarantine::impose(sibling);
+            if let Some(sibling) = self.node.sibling(local) {
+                let offspring = self.node.node_memory().offspring(local).ok();
+                shoal_os::quarantine::impose(sibling, self.heartbeat.has_ended(local), offspring);
             }
         }
         self.network.forget(process);

@@ -251,6 +251,11 @@ impl NodeMemory {
     pub fn map_for_program(&self, key: u64, bytes: usize) -> io::Result<Region> {
         self.store.map_for_program(key, bytes)
     }
+
+    /// The list of what `process` has forked.
+    pub fn offspring(&self, process: Local) -> io::Result<shoal_os::offspring::Offspring<'_>> {
+        self.store.offspring(process)
+    }
 }
 
 fn slot_offset(owner: Local) -> usize {

@@ -7,7 +7,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::descriptor::Checked;
+use shoal_os::offspring::Offspring;
 use shoal_os::{Region, quarantine};
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
@@ -122,7 +123,13 @@ impl Store {
     pub fn map_for_program(&self, key: u64, bytes: usize) -> io::Result<Region> {
         let is_in_file = matches!(self.backing, Backing::File { .. });
         let file = is_in_file.then(|| (self.file.unchecked(), key + PAGE_BYTES as u64));
-        Ok(quarantine::cover(self.map_segment(key, 0, bytes)?, file))
+        let me = self.lives.get().expect("the process has joined its node").me;
+        Ok(quarantine::cover(self.map_segment(key, 0, bytes)?, file, self.offspring(me)?))
+    }
+
+    /// The list of what the process with this number has forked.
+    pub fn offspring(&self, local: usize) -> io::Result<Offspring<'_>> {
+        Ok(Offspring { file: self.file.get()?.as_fd(), local })
     }
 
     /// The start of the node's staging memory, which lies between the body and the segments.

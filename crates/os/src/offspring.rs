@@ -1,0 +1,67 @@
+//! Finding the processes that a rank has forked, at any remove, and that still have its memory.
+//!
+//! Each locks one byte of a file that the node shares, at an offset made of the rank's number and its own pid. A mapping keeps
+//! the lock, so that lasts exactly until the process ends or runs another program, whatever descriptors it closes.
+
+use std::ffi::CStr;
+use std::io::Write;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::{mem, process, ptr};
+
+use rustix::fs::{Mode, OFlags, open};
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+use rustix::process::{Pid, getppid};
+
+use crate::range_lock::{RangeLock, find_lock, is_locked};
+
+/// The list of one rank's offspring.
+#[derive(Clone, Copy)]
+pub struct Offspring<'a> {
+    /// A file that all the ranks of the node have open.
+    pub file: BorrowedFd<'a>,
+    /// The rank's number on its node.
+    pub local: usize,
+}
+
+impl Offspring<'_> {
+    /// Lists this process, which has just been forked, and so must not allocate. Returns whether the list is still open, or
+    /// `None` if the process could not be listed.
+    pub(crate) fn enrol(self) -> Option<bool> {
+        // The parent has no pid if this process is in a new namespace, where its own means nothing to the others.
+        getppid()?;
+        let mut path = [0; 32];
+        write!(&mut path[..], "/proc/self/fd/{}", self.file.as_raw_fd()).ok()?;
+        let path = CStr::from_bytes_until_nul(&path).ok()?;
+        let own = open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        mem::forget(RangeLock::try_new(own.as_fd(), self.byte_of(process::id())).ok()?);
+        // SAFETY: the kernel chooses the address, and nothing touches the page.
+        unsafe {
+            let page = mm::mmap(ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::SHARED, &own, 0).ok()?;
+            mm::madvise(page, 1, Advice::LinuxDontFork).ok()?;
+        }
+        Some(!is_locked(own.as_fd(), self.byte_of(0)).ok()?)
+    }
+
+    /// Closes the list and reads it. Any process that it lacks finds it closed.
+    pub(crate) fn close(self) -> Vec<Pid> {
+        // This fails if another rank has closed it.
+        _ = RangeLock::try_new(self.file, self.byte_of(0)).map(mem::forget);
+        let (mut pids, mut unread) = (Vec::new(), Vec::new());
+        unread.push(self.byte_of(1).start..self.byte_of(u32::MAX).end);
+        while let Some(bytes) = unread.pop() {
+            if !bytes.is_empty()
+                && let Ok(Some(found)) = find_lock(self.file, bytes.clone())
+            {
+                pids.extend(Pid::from_raw(found.start as i32));
+                unread.extend([bytes.start..found.start, found.end..bytes.end]);
+            }
+        }
+        pids
+    }
+
+    fn byte_of(self, pid: u32) -> Range<u64> {
+        let offset = (self.local as u64) << u32::BITS | u64::from(pid);
+        offset..offset + 1
+    }
+}
