@@ -14,4 +14,4 @@ Programs that rely on that would hang, such as `threads_wait_for_locks_apart`.
 
 **Test.** `locking_all_gives_way_to_locks_that_are_taken_in_order` and `a_cycle_of_locks_that_nobody_can_leave_fails_the_window`, in `tests/suite/window_completion.rs`.
 
-**Cost.** Each cycle takes 40 ms to undo. A cycle through a rank that has other threads which may call MPI is never certain, so it still hangs.
+**Cost.** Each cycle takes 40 ms to undo. A cycle through a rank that has other threads which may call MPI is never certain, so it [still hung](lock_cycle_hangs_with_threads.md).

@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Test.** `polling_a_window_notices_a_paused_member`, in `tests/suite/window_completion.rs`.
 
-**Cost.** A pause of over 7.2 s fails a window that others are using, even if none of them needs the paused rank.
+**Cost.** A pause of over 7.2 s failed a window that others were using, even if none of them needed the paused rank. That was [mended later](idle_members_pause_ends_a_window_job.md).

@@ -1,6 +1,8 @@
 /* Waits for locks and for stores that must end, and leave nothing behind. */
+#define THREAD_LEVEL MPI_THREAD_MULTIPLE
 #include "check.h"
 
+#include <pthread.h>
 #include <signal.h>
 
 static MPI_Win window;
@@ -41,6 +43,48 @@ static void lock_all_between_ordered_locks(void) {
     CHECK(!MPI_Win_free(&window) == !argument, "only a cycle fails the window");
 }
 
+/* Rank 3 locks ranks 0, 1 and 2 hand over hand. Rank 2 has locked all, and yields the lock of rank 1 but not its own. */
+static void lock_all_beside_a_chain_of_locks(void) {
+    int value, error = 0;
+    allocate();
+    if (rank == 3)
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+    if (rank == 2)
+        MPI_Win_lock_all(0, window);
+    MPI_Barrier(WORLD);
+    for (int target = 1; rank == 3 && target < 3 && !error; target++)
+        error = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, window) || MPI_Win_unlock(target - 1, window);
+    if (rank == 2)
+        error = get(0, &value) || get(1, &value);
+    CHECK((rank < 2 || error) && MPI_Win_free(&window), "neither could go on");
+}
+
+static void *idle(void *unused) { return pause(), unused; }
+
+static void cycle_beside_idle_threads(void) {
+    pthread_create(&(pthread_t){0}, NULL, idle, NULL);
+    argument = 1;
+    lock_all_between_ordered_locks();
+}
+
+static void *lock_the_other_rank(void *unused) {
+    CHECK(!MPI_Win_lock(MPI_LOCK_EXCLUSIVE, !rank, 0, window) && !MPI_Win_unlock(!rank, window), "there is no cycle");
+    return unused;
+}
+
+/* Each of two ranks computes under its own lock, for longer than it takes to find a cycle, while a thread waits for the other's. */
+static void threads_wait_for_busy_holders(void) {
+    pthread_t thread;
+    allocate();
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+    MPI_Barrier(WORLD);
+    pthread_create(&thread, NULL, lock_the_other_rank, NULL);
+    sleep(10);
+    MPI_Win_unlock(rank, window);
+    pthread_join(thread, NULL);
+    CHECK(!MPI_Win_free(&window), "nothing has failed");
+}
+
 /* Rank 2 gives up at SHOAL_MESSAGE_DEADLINE, after 1 s. Its ticket would shut rank 0 out from 3.2 s to 6.4 s. */
 static void lock_after_a_timeout(void) {
     allocate();
@@ -73,7 +117,28 @@ static void polling_for_a_paused_rank(void) {
     size--, finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
+/* While rank 2 is paused for 11 s, rank 0 counts and rank 1 draws tickets. */
+static void work_beside_a_paused_rank(void) {
+    allocate();
+    int pid = getpid(), one = 1, ticket;
+    MPI_Bcast(&pid, 1, MPI_INT, 2, WORLD);
+    if (rank == 2)
+        raise(SIGSTOP);
+    for (double end = MPI_Wtime() + 11; rank < 2 && MPI_Wtime() < end; usleep(1000)) {
+        CHECK(!MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window), "nobody needs rank 2");
+        rank ? MPI_Fetch_and_op(&one, &ticket, MPI_INT, 0, 0, MPI_SUM, window)
+             : MPI_Accumulate(&one, 1, MPI_INT, 0, 0, 1, MPI_INT, MPI_SUM, window);
+        CHECK(!MPI_Win_unlock(0, window), "nobody needs rank 2");
+    }
+    if (rank == 0)
+        kill(pid, SIGCONT);
+    sleep(3);
+    CHECK(!MPI_Win_free(&window), "all are back");
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(lock_all_between_ordered_locks), CASE(lock_after_a_timeout), CASE(polling_for_a_paused_rank)};
+    const Case cases[] = {CASE(lock_all_between_ordered_locks), CASE(lock_after_a_timeout), CASE(polling_for_a_paused_rank),
+                          CASE(lock_all_beside_a_chain_of_locks), CASE(cycle_beside_idle_threads),
+                          CASE(threads_wait_for_busy_holders), CASE(work_beside_a_paused_rank)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

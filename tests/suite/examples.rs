@@ -20,6 +20,14 @@ fn the_python_example_outlives_a_node() {
     assert_eq!(run.stdout, "pi is 3.141592654, say 4 ranks\n", "{run}");
 }
 
+#[test]
+fn revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py() {
+    let script = repository().join("tests/programs/lower_case_reduction.py");
+    let python = Program::at(built("python/bin/python", "make mpi4py"));
+    let run = python.job(script.to_str().unwrap()).layout("4x1").run();
+    assert_eq!(run.stdout, "3 are left\n", "{run}");
+}
+
 /// Neither half has a majority. The jobs mostly wait, so they take no turn.
 #[test]
 fn an_example_that_gives_up_says_why_and_fails() {

@@ -99,6 +99,26 @@ fn a_cycle_of_locks_that_nobody_can_leave_fails_the_window() {
 }
 
 #[test]
+fn a_cycle_of_locks_inside_a_node_fails_the_window() {
+    passes_on("1,3", "block", "lock_order", "lock_all_beside_a_chain_of_locks");
+}
+
+#[test]
+fn a_cycle_of_locks_fails_the_window_though_ranks_have_other_threads() {
+    passes_on("4x1", "block", "lock_order", "cycle_beside_idle_threads");
+}
+
+#[test]
+fn a_lock_whose_thread_computes_is_in_no_cycle() {
+    passes_on("2x1", "block", "lock_order", "threads_wait_for_busy_holders");
+}
+
+#[test]
+fn a_window_outlasts_the_pause_of_a_member_that_nobody_needs() {
+    passes_on("3x1", "block", "lock_order", "work_beside_a_paused_rank");
+}
+
+#[test]
 fn a_wait_for_a_lock_that_has_timed_out_keeps_nobody_from_it() {
     let job = Program::test("lock_order").job("lock_after_a_timeout").layout("3x1");
     job.env("SHOAL_MESSAGE_DEADLINE", "1s").run().assert_passed();

@@ -74,8 +74,6 @@ pub struct Engine<F: Fabric> {
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
     pub(crate) finalizing_since: Duration,
-    /// When a call on a window first met the present silence.
-    pub(crate) window_silent_since: Option<Duration>,
     /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     pub(crate) is_draining: bool,
     /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
@@ -133,7 +131,6 @@ impl<F: Fabric> Engine<F> {
             excluded: None,
             finalizing: None,
             finalizing_since: Duration::ZERO,
-            window_silent_since: None,
             is_draining: false,
             unreceived: None,
             views: 0,

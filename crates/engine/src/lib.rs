@@ -50,7 +50,7 @@ pub use p2p::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use parting::{Exposure, Traffic};
 pub use peer_map::PeerMap;
 pub use request::{Outcome, Request};
-pub use rma::{Sequel, Server, WindowMessage, WindowStatus};
+pub use rma::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
 pub use task::{Channel, Form, IntercommColl, PartialPeerComm, PeerComm, Role, Subtask};
 pub use wire::signature::{Purpose, Signature, hash};
 pub use worker::{AsyncEvent, JobConfig};

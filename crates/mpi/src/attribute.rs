@@ -139,6 +139,11 @@ pub fn delete_attr(object: impl Annotated, keyval: c_int) -> Result {
     find(object, keyval)?.map_or(Ok(()), |attribute| attribute.delete(object))
 }
 
+/// Whether one of the object's attributes has this value.
+pub fn has_value(object: impl Annotated, value: Address) -> Result<bool> {
+    Ok(lock(&object.annotations()?.attributes).iter().any(|each| each.value == value))
+}
+
 /// Gives a duplicate what the keys' callbacks say. After an error, freeing it deletes what it has been given.
 pub fn copy_all<H: Annotated>(original: H, duplicate: H) -> Result {
     let attributes = lock(&original.annotations()?.attributes).clone();

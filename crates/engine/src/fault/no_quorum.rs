@@ -155,15 +155,18 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// An agreement has failed for all, and other members may repeat it next. A call of the same kind that is queued here
-    /// would be taken for that repeat, so the whole queue fails.
-    pub(super) fn end_calls_behind(&mut self, id: CommId, failed: Purpose) {
+    /// An agreement has failed for all, and other members may repeat it next. A call that is queued here would meet that
+    /// repeat, so the whole queue fails, to be made again in order. But calls that the program made in place of a repeat stand.
+    pub(super) fn end_calls_behind(&mut self, id: CommId, failed: Purpose, request: Request) {
         let agreements = &mut self.comms.get_mut(&id).expect("the group exists").agreements;
-        if agreements.calls.iter().any(|call| call.purpose == failed) {
+        let is_ambiguous = agreements.calls.iter().any(|call| call.purpose == failed);
+        let is_news = failed != Purpose::Overdue && self.unclaimed.iter().all(|it| it.request != request);
+        if is_ambiguous || is_news {
             agreements
                 .repeats
                 .note_failures(agreements.calls.iter().map(|call| call.purpose).chain([failed]));
-            self.fail_queued_calls(id, |_, purpose| out_of_step(purpose));
+            let error_of = if is_ambiguous { out_of_step } else { no_quorum };
+            self.fail_queued_calls(id, |_, purpose| error_of(purpose));
         }
     }
 

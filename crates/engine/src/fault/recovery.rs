@@ -403,7 +403,7 @@ impl<F: Fabric> Engine<F> {
             self.stop_expecting(pending_create);
         }
         if decision.is_unclaimed && decision.mismatch.is_none() {
-            self.end_calls_behind(id, purpose);
+            self.end_calls_behind(id, purpose, request);
         }
         self.enter_next_agreement(id);
         self.admit_latecomers(id);

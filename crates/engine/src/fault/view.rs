@@ -223,6 +223,9 @@ impl<F: Fabric> Engine<F> {
         }
         let Worker { revocations, view, everybody, unreported_errors, .. } = &mut self.worker;
         revocations.review([&old, view], everybody, now, unreported_errors);
+        if self.worker.view.silent != old.silent {
+            self.review_windows();
+        }
         self.take_decisions();
         self.end_rebuilds();
         self.judge_abandoned_agreements();

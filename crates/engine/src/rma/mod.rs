@@ -8,6 +8,7 @@
 
 mod completion;
 mod origin;
+mod polling;
 mod target;
 
 use std::collections::VecDeque;
@@ -20,9 +21,10 @@ use shoal_plan::Rank;
 pub(crate) use self::completion::Completion;
 use self::origin::Origin;
 pub use self::origin::Sequel;
+use self::polling::Polling;
+pub use self::polling::WindowUse;
 use crate::comm::Comm;
 use crate::error::Cause;
-use crate::limits::WINDOW_HEARTBEAT_WAIT;
 use crate::p2p::Pattern;
 use crate::worker::Worker;
 use crate::{At, Buffer, CommId, Engine, Error, Fabric, Request, SendMode, Tag};
@@ -58,6 +60,7 @@ pub enum WindowMessage {
 #[derive(Default)]
 pub struct WindowStatus {
     has_failed: AtomicBool,
+    is_watched: AtomicBool,
 }
 
 impl WindowStatus {
@@ -65,6 +68,12 @@ impl WindowStatus {
     #[inline]
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Relaxed)
+    }
+
+    /// Whether a member is silent, so that [`Engine::watch_window`] must hear of each use.
+    #[inline]
+    pub fn is_watched(&self) -> bool {
+        self.is_watched.load(Relaxed)
     }
 }
 
@@ -76,6 +85,7 @@ pub(crate) struct Window<M> {
     /// The receives of long puts, with their origins, oldest first.
     arriving: VecDeque<(Rank, Request)>,
     origin: Origin<M>,
+    polling: Polling,
     /// Whether this member only serves the others, until they are ready to free the window too.
     is_freeing: bool,
     /// Whether the program may have freed this member's part, so that the next batch fails the window.
@@ -114,10 +124,14 @@ impl<F: Fabric> Engine<F> {
                 server,
                 arriving: VecDeque::new(),
                 origin: Origin::new(),
+                polling: Polling::default(),
                 is_freeing: false,
                 is_withdrawn: false,
             }));
         });
+        if !self.worker.view.silent.is_empty() {
+            self.review_windows();
+        }
     }
 
     /// Ends a window. The engine touches neither its memory nor the buffers of its accesses again.
@@ -176,22 +190,6 @@ impl<F: Fabric> Engine<F> {
         self.with_comm(comm, |comm, worker| {
             comm.close(worker, comm.peer_table.blame(holder, Cause::LockCycle))
         });
-    }
-
-    /// Fails a window that has a silent member. The program may be polling memory that any member is meant to change, so
-    /// a call that completes accesses watches them all.
-    #[inline]
-    pub fn watch_window(&mut self, id: CommId) {
-        if !self.worker.view.silent.is_empty()
-            && let Some(rank) = self.first_silent(self.group(id)).and_then(|it| self.group(id).rank_of(it))
-        {
-            let now = self.worker.fabric.now();
-            if now >= *self.window_silent_since.get_or_insert(now) + WINDOW_HEARTBEAT_WAIT {
-                self.with_comm(id, |comm, worker| comm.lose_link(worker, rank, Cause::LinkDown));
-            }
-        } else if self.worker.view.silent.is_empty() {
-            self.window_silent_since = None;
-        }
     }
 
     /// Fails once any member has, or once an access to the window may have been lost.

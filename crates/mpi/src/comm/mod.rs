@@ -314,7 +314,14 @@ pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
         parent.decline_duplicate();
         return comm_free(copy).and(Err(error));
     }
-    fill(parent, Action::Duplicate, copy, mode)
+    fill(parent, Action::Duplicate, copy, mode)?;
+    // mpi4py keeps a duplicate for its reductions inside an attribute of the parent, where no program could revoke it.
+    if attribute::has_value(comm, crate::address::Address::of(copy.as_ptr()))?
+        && let Some(hidden) = get_even_unfinished(copy.get())?.raw.get()
+    {
+        hidden.revoke_with(parent);
+    }
+    Ok(())
 }
 
 pub fn comm_dup_with_info(comm: Comm, info: Info, copy: &Cell<Comm>, mode: impl Mode) -> Result {

@@ -8,7 +8,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal::Rank;
-use shoal::raw::{self, window::Access};
+use shoal::raw;
+use shoal::raw::window::{Access, WindowUse};
 
 use crate::abi::*;
 use crate::comm::group;
@@ -159,7 +160,9 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
 }
 
 pub fn win_sync(window: Win) -> Result {
-    Ok(rma::get(window)?.raw.sync()?)
+    let window = rma::get(window)?;
+    window.raw.note_use(WindowUse::Sync);
+    Ok(window.raw.sync()?)
 }
 
 pub fn win_post(origins: Group, assertions: c_int, window: Win) -> Result {
@@ -244,6 +247,7 @@ pub fn win_unlock(rank: c_int, window: Win) -> Result {
     let Some(target) = window.target(rank)? else { return Ok(()) };
     let Some(&hold) = lock(&window.epochs).locks.get(&target) else { return unmatched("MPI_Win_lock") };
     window.latest.end(target);
+    window.raw.note_use(WindowUse::Completion);
     let released = window.release(target, hold);
     lock(&window.epochs).locks.remove(&target);
     Ok(released?)
@@ -253,6 +257,7 @@ pub fn win_unlock_all(window: Win) -> Result {
     let window = rma::get(window)?;
     let Some(hold) = lock(&window.epochs).lock_all else { return unmatched("MPI_Win_lock_all") };
     window.latest.end(LatestEpoch::ALL_LOCKED);
+    window.raw.note_use(WindowUse::Completion);
     let released = window.release_all(hold);
     lock(&window.epochs).lock_all = None;
     Ok(released?)
@@ -260,30 +265,32 @@ pub fn win_unlock_all(window: Win) -> Result {
 
 pub fn win_flush(rank: c_int, window: Win) -> Result {
     let window = rma::get(window)?;
-    Ok(window.raw.flush(locked(window, only(window, rank)?)?)?)
+    Ok(window.raw.flush(to_flush(window, only(window, rank)?)?)?)
 }
 
 pub fn win_flush_all(window: Win) -> Result {
     let window = rma::get(window)?;
-    Ok(window.raw.flush(locked(window, all(window))?)?)
+    Ok(window.raw.flush(to_flush(window, all(window))?)?)
 }
 
 pub fn win_flush_local(rank: c_int, window: Win) -> Result {
     let window = rma::get(window)?;
-    Ok(window.raw.flush_local(locked(window, only(window, rank)?)?)?)
+    Ok(window.raw.flush_local(to_flush(window, only(window, rank)?)?)?)
 }
 
 pub fn win_flush_local_all(window: Win) -> Result {
     let window = rma::get(window)?;
-    Ok(window.raw.flush_local(locked(window, all(window))?)?)
+    Ok(window.raw.flush_local(to_flush(window, all(window))?)?)
 }
 
+/// Gives `targets` back, if the program may flush them.
 #[inline(always)]
-fn locked(window: &Window, targets: Range<Rank>) -> Result<Range<Rank>> {
+fn to_flush(window: &Window, targets: Range<Rank>) -> Result<Range<Rank>> {
     let is_latest = window.latest.is(targets.start) || window.latest.is(LatestEpoch::ALL_LOCKED);
     if !is_latest && !targets.is_empty() && !lock(&window.epochs).is_passive(targets.clone()) {
         fail!(ERR_RMA_SYNC, "this process has not locked the target");
     }
+    window.raw.note_use(WindowUse::Completion);
     Ok(targets)
 }
 

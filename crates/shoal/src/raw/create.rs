@@ -105,9 +105,12 @@ impl Comm {
 
     /// Makes the duplicate that a window or a file keeps to itself. Revoking this communicator revokes that one too.
     pub fn duplicate_hidden(&self, signature: Signature) -> Result<Self> {
-        let duplicate = self.duplicate_as(signature)?;
-        self.runtime.with(|engine| engine.revoke_with(duplicate.comm, self.comm));
-        Ok(duplicate)
+        self.duplicate_as(signature).inspect(|duplicate| duplicate.revoke_with(self))
+    }
+
+    /// Has a revocation of `parent` revoke this communicator too.
+    pub fn revoke_with(&self, parent: &Self) {
+        self.runtime.with(|engine| engine.revoke_with(self.comm, parent.comm));
     }
 
     /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an

@@ -231,9 +231,7 @@ fn an_error_is_in_time_with_three_bad_links_among_four_nodes() {
     all_pass(5_500_730_083_984, 1);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "called shrink, but rank 3 called agree")]
 fn overlapping_votes_under_faults_end_in_no_mismatch() {
     all_pass(4_000_860_007_054, 1);
 }

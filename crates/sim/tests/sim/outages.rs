@@ -250,11 +250,12 @@ fn a_window_outlives_a_silence_that_ends_just_after_the_first_call() {
         let is_intact = Cell::new(None);
         let program = async |caller: Caller| {
             let world = caller.world().await;
+            caller.with(|engine| engine.open_window(world, None, Default::default()));
             caller.compute(15 * SECOND).await;
             for _ in 0..10 {
                 caller.with(|engine| {
                     engine.progress(shoal_engine::Sources::All);
-                    engine.watch_window(world);
+                    engine.watch_window(world, shoal_engine::WindowUse::Sync);
                 });
                 caller.compute(SECOND / 2).await;
             }

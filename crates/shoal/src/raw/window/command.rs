@@ -23,7 +23,7 @@ pub enum Verb {
     LockExclusive,
     /// Gives up the target's lock, or the wait for it.
     Unlock,
-    /// The result is the target's own [`Wait`](super::cycles::Wait).
+    /// The operand is a rank whose lock the target holds. The result is the [`Wait`](super::cycles::Wait) that keeps it held.
     TellWait,
 }
 

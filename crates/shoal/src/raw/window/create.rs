@@ -99,7 +99,7 @@ impl Window {
             locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
             lazy_locks: Mutex::default(),
             has_shown_parts: false.into(),
-            wait: Arc::default(),
+            waits: Arc::default(),
             accumulating: Mutex::default(),
         };
         window.open();
@@ -115,9 +115,9 @@ impl Window {
             self.attach(0, part.clone());
         }
         let server = self.is_served.then(|| -> Box<dyn Server<Region>> {
-            let (attachments, locks, wait) =
-                (self.attachments.clone(), self.locks.clone(), self.wait.clone());
-            Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, wait, local })
+            let (attachments, locks, waits) =
+                (self.attachments.clone(), self.locks.clone(), self.waits.clone());
+            Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, waits, local })
         });
         self.comm.runtime.with(|engine| engine.open_window(self.comm.comm, server, self.status.clone()));
     }

@@ -65,8 +65,9 @@ impl Window {
         }
         let attempt =
             locked(&self.lazy_locks).as_mut().map(|attempts| attempts.entry(target).or_default().clone());
-        attempt
-            .map_or(Ok(()), |attempt| attempt.get_or_init(|| self.lock(target, Access::Shared)).clone())?;
+        attempt.map_or(Ok(()), |attempt| {
+            attempt.get_or_init(|| self.take_lock(target, Access::Shared)).clone()
+        })?;
         if let Some(local) = self.local(target) {
             self.neighbours[local].claim.0.store(Claim::USED, Release);
         }

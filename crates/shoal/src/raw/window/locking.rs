@@ -9,10 +9,10 @@ use shoal_os::Region;
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::Window;
 use super::command::{Command, Verb};
-use super::cycles::{Cycle, RETRY_PERIOD, Waiting};
+use super::cycles::{RETRY_PERIOD, Waiting};
 use super::locks::{Access, Refusal};
+use super::{Window, locked};
 use crate::raw::action::whole;
 use crate::raw::{Action, Comm, Request, Result};
 
@@ -24,6 +24,10 @@ const PAUSE_DIVISOR: u32 = 8;
 impl Window {
     /// Takes the lock of `target`.
     pub fn lock(&self, target: Rank, access: Access) -> Result<()> {
+        self.take_lock(target, access).inspect(|()| locked(&self.waits).note_taken(target))
+    }
+
+    pub(super) fn take_lock(&self, target: Rank, access: Access) -> Result<()> {
         match self.local(target) {
             Some(local) => self.lock_on_node(local..local + 1, access),
             // A wait may fail while the window does not. Its ticket would then keep others from the lock.
@@ -33,6 +37,7 @@ impl Window {
 
     /// Completes the accesses to `target`, and gives up its lock.
     pub fn unlock(&self, target: Rank) -> Result<()> {
+        locked(&self.waits).note_given_up(target);
         match self.local(target) {
             Some(local) => self.unlock_on_node(target..target + 1, local..local + 1),
             None => self.unlock_afar(target..target + 1, [target]),
@@ -60,7 +65,7 @@ impl Window {
             }
             // Nobody waits while it holds an accumulate lock, so those are in no cycle.
             if let Some(neighbour) = self.neighbours.get(obstacle.target) {
-                waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(neighbour.rank, refusal);
+                waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(neighbour.rank, refusal)?;
             }
             watch.take_if(|watch| watch.rank != Some(obstacle.rank));
             let next_try = Instant::now() + RETRY_PERIOD;
@@ -82,15 +87,7 @@ impl Window {
         loop {
             refusal = self.ask(target, verb, refusal.ticket.as_bytes())?;
             let Some(rank) = refusal.obstacle() else { return Ok(()) };
-            let waiting = waiting.get_or_insert_with(|| Waiting::new(self));
-            waiting.note_refusal(target, refusal);
-            match waiting.find_cycle()? {
-                Some(Cycle::Possible) => self.yield_unused_locks(),
-                Some(Cycle::Certain(holder)) => {
-                    self.comm.runtime.with(|engine| engine.fail_window_for_cycle(self.comm.comm, holder));
-                }
-                None => {}
-            }
+            waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(target, refusal)?;
             if refusal.has_several_readers() {
                 crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
             }

@@ -23,6 +23,7 @@ use std::ops::Range;
 use std::sync::atomic::{self, AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+pub use shoal_engine::WindowUse;
 use shoal_engine::{Purpose, WindowMessage, WindowStatus};
 use shoal_os::Region;
 use shoal_plan::Rank;
@@ -107,7 +108,7 @@ pub struct Window {
     lazy_locks: Mutex<LazyLocks>,
     /// Whether the program has the address of another rank's part, and so may use that unseen.
     has_shown_parts: AtomicBool,
-    wait: Arc<Mutex<cycles::Wait>>,
+    waits: Arc<Mutex<cycles::Waits>>,
     /// Held by the thread that has an accumulate lock, since locks know only ranks.
     accumulating: Mutex<()>,
 }
@@ -170,12 +171,19 @@ impl Window {
     /// this, since the requests of a failed window end without telling anybody.
     fn check_intact(&self) -> Result<()> {
         let mut engine = self.comm.runtime.lock_engine();
-        engine.watch_window(self.comm.comm);
         let result = engine
             .check_membership_if_open(self.comm.comm)
             .and_then(|()| engine.check_window(self.comm.comm, "synchronizing a window"));
         engine.end();
         result
+    }
+
+    /// Must come before each sync, flush or unlock that the program asks for. A loop of those must not outlast a silent member.
+    #[inline]
+    pub fn note_use(&self, what: WindowUse) {
+        if self.status.is_watched() {
+            self.comm.runtime.with(|engine| engine.watch_window(self.comm.comm, what));
+        }
     }
 
     /// Completes this process's accesses to `targets`.
@@ -199,6 +207,7 @@ impl Window {
 
     /// Lets `origins` start. The request ends when they have all [completed](Self::end_access).
     pub fn post(&self, origins: &[Rank]) -> Result<Request> {
+        self.note_use(WindowUse::Exposure);
         self.sync()?;
         self.comm.runtime.with(|engine| {
             engine.signal_ranks(self.comm.comm, origins, WindowMessage::Posted);

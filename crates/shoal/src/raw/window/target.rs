@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use super::attachments::Attachments;
 use super::command::{Command, Stretch, Verb};
-use super::cycles::Wait;
+use super::cycles::Waits;
 use super::locked;
 use super::locks::{Access, Locks};
 use crate::raw::action::whole;
@@ -19,7 +19,7 @@ pub struct Target {
     /// Whether the node's other ranks accumulate in this memory themselves.
     pub is_shared: bool,
     pub locks: Locks,
-    pub wait: Arc<Mutex<Wait>>,
+    pub waits: Arc<Mutex<Waits>>,
     /// This rank's number on its node, which is that of its lock.
     pub local: usize,
 }
@@ -58,7 +58,7 @@ impl Target {
                 locks.withdraw(self.local);
                 locks.unlock(self.local..self.local + 1);
             }
-            Verb::TellWait => return Some(result_of(locked(&self.wait).as_bytes())),
+            Verb::TellWait => return Some(result_of(locked(&self.waits).behind(batch.read()).as_bytes())),
         }
         Some(Region::default())
     }

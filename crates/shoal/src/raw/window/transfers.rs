@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use shoal_engine::Sequel;
 use shoal_engine::limits::BATCH_BYTES;
+use shoal_engine::{Sequel, WindowUse, hash};
 use shoal_os::{Region, Runs, Update};
 use shoal_plan::Rank;
 use zerocopy::IntoBytes;
@@ -48,7 +48,7 @@ impl Window {
     pub fn locate(&self, target: Rank, displacement: isize, bytes: usize) -> Option<(&Region, usize)> {
         let part = self.mapped(target)?;
         let offset = usize::try_from(displacement).ok()?.checked_mul(self.share(target).unit_bytes)?;
-        let is_open = self.flavour.is_shared() && !self.status.has_failed();
+        let is_open = self.flavour.is_shared() && !self.status.has_failed() && !self.status.is_watched();
         (is_open && offset.checked_add(bytes)? <= part.len()).then_some((part, offset))
     }
 
@@ -60,6 +60,7 @@ impl Window {
             Some(part) => span.within(part, |memory, offset| data.copy_to(0, memory, offset, data.len())),
             None => self.put_by_commands(&span, data)?,
         }
+        self.note_use(WindowUse::Store);
         Ok(())
     }
 
@@ -71,7 +72,7 @@ impl Window {
             Some(part) => span.within(part, |memory, offset| memory.copy_to(offset, space, 0, space.len())),
             None => self.get_unmapped(&span, space)?,
         }
-        Ok(())
+        Ok(self.note_result(&span, space)?)
     }
 
     /// Changes each element atomically, after this process's earlier accumulates. The operands are read at once, and the
@@ -81,13 +82,35 @@ impl Window {
         let Some(span) = self.check(place, update.operand.len().max(update.previous.len()))? else {
             return Ok(());
         };
-        let Some(part) = self.mapped(span.target).filter(|_| self.flavour.is_shared() || !self.is_served)
-        else {
-            return Ok(self.accumulate_by_commands(&span, update)?);
-        };
-        let is_one_element = span.typemap.is_none() && span.bytes == update.element_bytes;
-        if !(is_one_element && update.try_apply_to_word(part, span.origin as usize)) {
-            self.accumulate_in(part, &span, update)?;
+        match self.mapped(span.target).filter(|_| self.flavour.is_shared() || !self.is_served) {
+            Some(part) => {
+                let is_one_element = span.typemap.is_none() && span.bytes == update.element_bytes;
+                if !(is_one_element && update.try_apply_to_word(part, span.origin as usize)) {
+                    self.accumulate_in(part, &span, update)?;
+                }
+            }
+            None => self.accumulate_by_commands(&span, update)?,
+        }
+        Ok(self.note_result(&span, &update.previous)?)
+    }
+
+    #[inline(always)]
+    fn note_result(&self, span: &Span, result: &Region) -> Result<()> {
+        if self.status.is_watched() { self.show_result(span, result) } else { Ok(()) }
+    }
+
+    /// Tells the engine what an access has fetched. That is awaited here, since the program may free the buffer once it has it.
+    #[cold]
+    fn show_result(&self, span: &Span, result: &Region) -> Result<()> {
+        if result.is_empty() {
+            self.note_use(WindowUse::Store);
+        } else {
+            self.flush_local(span.target..span.target + 1)?;
+            self.note_use(WindowUse::Fetch(hash((
+                span.target,
+                span.origin,
+                result.checksum(0, result.len()),
+            ))));
         }
         Ok(())
     }

@@ -1,0 +1,160 @@
+//! Failing a window that the program polls while a member is silent.
+//!
+//! A loop that waits for a store names nobody, so any member may be the one that it needs. But a program that gets on with its
+//! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of two kinds:
+//!
+//! - looks that find nothing new: `MPI_Win_sync`, or fetches whose results this rank has had before;
+//! - flushes and unlocks with no access between them, which can only be there to order the program's own loads.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use crate::error::Cause;
+use crate::limits::WINDOW_HEARTBEAT_WAIT;
+use crate::{CommId, Engine, Fabric};
+
+/// Calls within this time belong to one turn of the program's loop.
+const TURN: Duration = Duration::from_millis(100);
+/// Two turns could be the start and the end of one piece of work.
+const FEWEST_TURNS: usize = 3;
+/// How many results are remembered. A loop that goes through more passes for work.
+const RESULTS: usize = 1 << 14;
+
+/// What the program has done with a window.
+#[derive(Clone, Copy)]
+pub enum WindowUse {
+    /// Made the stores of others visible to its loads.
+    Sync,
+    /// Flushed or unlocked.
+    Completion,
+    /// Put or accumulated, with no result.
+    Store,
+    /// Fetched something. This is a hash of its place and its value.
+    Fetch(u64),
+    /// Opened an exposure epoch, which only live origins can end.
+    Exposure,
+}
+
+/// How a window has been used since a member fell silent.
+#[derive(Default)]
+pub(super) struct Polling {
+    results: FxHashSet<u64>,
+    without_news: Streak,
+    without_access: Streak,
+}
+
+#[derive(Default)]
+struct Streak {
+    since: Duration,
+    last_turn_at: Duration,
+    turns: usize,
+}
+
+impl Streak {
+    fn restart(&mut self, now: Duration) {
+        *self = Self { since: now, last_turn_at: now, turns: 1 };
+    }
+
+    /// Returns whether the streak is now too long.
+    fn extend(&mut self, now: Duration) -> bool {
+        if self.turns == 0 {
+            self.restart(now);
+        } else if now >= self.last_turn_at + TURN {
+            (self.last_turn_at, self.turns) = (now, self.turns + 1);
+        }
+        self.turns >= FEWEST_TURNS && now >= self.since + WINDOW_HEARTBEAT_WAIT
+    }
+}
+
+impl Polling {
+    /// Returns whether the program is waiting.
+    fn note(&mut self, what: WindowUse, now: Duration) -> bool {
+        match what {
+            WindowUse::Sync => return self.without_news.extend(now),
+            WindowUse::Completion => return self.without_access.extend(now),
+            WindowUse::Store => {}
+            WindowUse::Fetch(result) if !self.is_news(result) => {
+                self.without_access.restart(now);
+                return self.without_news.extend(now);
+            }
+            WindowUse::Fetch(_) | WindowUse::Exposure => self.without_news.restart(now),
+        }
+        self.without_access.restart(now);
+        false
+    }
+
+    fn is_news(&mut self, result: u64) -> bool {
+        if self.results.len() == RESULTS {
+            self.results.clear();
+        }
+        self.results.insert(result)
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Watches exactly the windows that have a silent member.
+    pub(crate) fn review_windows(&mut self) {
+        let windows: Vec<_> = self.comms.iter().filter(|it| it.1.window.is_some()).map(|it| *it.0).collect();
+        for id in windows {
+            let is_watched = self.first_silent(self.group(id)).is_some();
+            let window = self.comms.get_mut(&id).expect("it was just listed").window_mut();
+            window.status.is_watched.store(is_watched, Relaxed);
+            if !is_watched {
+                window.polling = Polling::default();
+            }
+        }
+    }
+
+    /// Must be told of each use of a window that [is watched](super::WindowStatus::is_watched), and may fail that.
+    pub fn watch_window(&mut self, id: CommId, what: WindowUse) {
+        let group = self.group(id);
+        let Some(silent) = self.first_silent(group).and_then(|it| group.rank_of(it)) else { return };
+        self.with_comm(id, |comm, worker| {
+            if comm.window_mut().polling.note(what, worker.fabric.now()) {
+                comm.lose_link(worker, silent, Cause::LinkDown);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::WindowUse::*;
+    use super::*;
+
+    /// When a loop that makes `calls` in each turn is found to be waiting, if that is within a minute.
+    fn verdict(period_ms: u64, calls: impl Fn(u64) -> Vec<WindowUse>) -> Option<u64> {
+        let mut polling = Polling::default();
+        let mut is_waiting = |ms| calls(ms).into_iter().any(|it| polling.note(it, Duration::from_millis(ms)));
+        (0..60_000).step_by(period_ms as usize).find(|&ms| is_waiting(ms))
+    }
+
+    #[test]
+    fn loops_that_learn_nothing_are_waiting() {
+        let loops: [&[WindowUse]; 5] = [
+            &[Sync],
+            &[Completion],
+            &[Fetch(0), Completion],
+            &[Store, Completion, Sync],
+            &[Fetch(0), Completion, Store, Fetch(1), Completion],
+        ];
+        for calls in loops {
+            assert_eq!(verdict(1, |_| calls.to_vec()), Some(1500));
+            assert_eq!(verdict(1000, |_| calls.to_vec()), Some(2000));
+        }
+    }
+
+    #[test]
+    fn loops_that_only_store_or_that_fetch_news_are_not() {
+        for period_ms in [1, 1000, 5000] {
+            assert_eq!(verdict(period_ms, |_| vec![Completion, Store, Completion, Completion]), None);
+            assert_eq!(
+                verdict(period_ms, |ms| vec![Sync, Fetch(u64::MAX), Fetch(ms), Completion, Sync]),
+                None
+            );
+            assert_eq!(verdict(period_ms, |_| vec![Exposure, Sync]), None);
+        }
+    }
+}
