@@ -7,7 +7,7 @@ No counter needed to wrap that did not say so. A datatype's span and one time of
 
 **`Fabric` has no default bodies.** The simulator's `Habits` answer from the seed: leases, scattered and sparse buffers, zero copy, pacing, rows of counters and passes that are cut short.
 They come from a copy of the generator, so a seed keeps its machines, program and faults, though not always its timing. Only one test lets the seed choose `has_other_callers`, since that rightly keeps hopeless waits from failing.
-The simulator's scripts still have no windows, users' operations or rollbacks.
+Seeds from 7000000000000 on have windows, users' operations and rollbacks. Each fetch and each part is held against a model, and each commit must find no message under way.
 
 **[mixture.c](../tests/programs/mixture.c)** mixes collectives, columns, floods with matched probes and up to three threads, with single copy on, off and refused. Each old fix was taken out in turn:
 

@@ -334,6 +334,20 @@ static void free_after_a_second_crash(void) {
     puts("went on");
 }
 
+/* MPI does not demand this, but programs rely on it. */
+static void test_after_a_barrier(void) {
+    MPI_Group all, peers;
+    allocate(8);
+    MPI_Comm_group(WORLD, &all);
+    (rank ? MPI_Group_incl : MPI_Group_excl)(all, 1, (int[]){0}, &peers);
+    for (int round = 0, has_ended; round < argument; round++) {
+        rank ? MPI_Win_post(peers, 0, window) : (MPI_Win_start(peers, 0, window), MPI_Win_complete(window));
+        MPI_Barrier(WORLD);
+        CHECK(rank == 0 || (!MPI_Win_test(window, &has_ended) && has_ended), "in round %d", round);
+    }
+    MPI_Win_free(&window);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(stores_after_being_left_out), CASE(store_beside_a_long_put),
                           CASE(strided_get_over_two_attachments), CASE(swap_of_an_f90_integer),
@@ -341,6 +355,7 @@ int main(int argc, char **argv) {
                           CASE(gets_while_the_window_fails), CASE(free_without_a_member),
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
+                          CASE(test_after_a_barrier),
                           CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

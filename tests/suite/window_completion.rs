@@ -72,6 +72,12 @@ fn the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed() {
 }
 
 #[test]
+fn a_barrier_does_not_overtake_the_end_of_an_access_epoch() {
+    let job = Program::test("window_completion").job("test_after_a_barrier 100").layout("2,3");
+    job.options("--loss 2").run().assert_passed();
+}
+
+#[test]
 fn a_store_beside_a_long_put_does_not_fail_the_window() {
     passes_on("1x20", "block", "window_completion", "store_beside_a_long_put");
 }

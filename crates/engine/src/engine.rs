@@ -188,6 +188,11 @@ impl<F: Fabric> Engine<F> {
         CommId::ALONE
     }
 
+    /// Whether this process still has a record of the communicator.
+    pub fn knows(&self, comm: CommId) -> bool {
+        self.comms.contains_key(&comm)
+    }
+
     /// This process's rank in a communicator.
     pub fn rank(&self, comm: CommId) -> Rank {
         self.comms[&comm].peer_table.rank

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use shoal_engine::{
     Buffer, CommId, Engine, Error, Group, Invocation, Outcome, Process, Request, SendMode, Sources, Tag,
+    UserFunction,
 };
 use shoal_plan::{Call, Collective, Rank};
 
@@ -29,6 +30,19 @@ struct Inner {
     /// Whether a wait has ended since the simulation last asked, so that the program may have started something.
     has_acted: Cell<bool>,
     ends_abruptly: Cell<bool>,
+    has_own_operations: Cell<bool>,
+}
+
+impl UserFunction<Memory> for Operator {
+    fn element_bytes(&self) -> usize {
+        Self::ELEMENT_BYTES
+    }
+
+    fn apply(&self, left: &Memory, right: &Memory, bytes: usize) {
+        right.write(0, &self.fold(&[left.read(0, bytes), right.read(0, bytes)]));
+        // A user's function may spoil its left operand.
+        left.write(0, &vec![0; bytes]);
+    }
 }
 
 /// A request, and the buffers that the engine may use until it completes.
@@ -65,6 +79,7 @@ impl Caller {
             away_until: Cell::default(),
             has_acted: Cell::new(true),
             ends_abruptly: Cell::new(false),
+            has_own_operations: Cell::new(false),
         }))
     }
 
@@ -195,11 +210,23 @@ impl Caller {
             call,
             input: (input_bytes > 0).then(|| input.clone()),
             output: (output_bytes > 0).then(|| output.clone()),
-            operator: operator
-                .map(|operator| (shoal_engine::Operator::Predefined(operator), operator as u16)),
+            operator: operator.map(|operator| (self.offer(operator), operator as u16)),
         };
         let request = self.with(|engine| start(engine, invocation));
         Pending { request, input, output }
+    }
+
+    /// Says whether the reductions that start from now on have their operations run by the program.
+    pub fn set_own_operations(&self, are_own: bool) {
+        self.0.has_own_operations.set(are_own);
+    }
+
+    fn offer(&self, operator: Operator) -> shoal_engine::Operator<Operator, Memory> {
+        if self.0.has_own_operations.get() {
+            shoal_engine::Operator::User(Arc::new(operator))
+        } else {
+            shoal_engine::Operator::Predefined(operator)
+        }
     }
 
     /// Starts a send.
@@ -256,11 +283,16 @@ impl Caller {
     }
 
     async fn complete(&self, request: Request) -> Result<Outcome, Error> {
-        self.wait(|engine| {
-            engine.block_on(request);
-            engine.take(request)
-        })
-        .await
+        loop {
+            let next = |engine: &mut Engine<Port>| {
+                engine.block_on(request);
+                engine.take(request).map(Break).or_else(|| engine.next_upcall(|| true).map(Continue))
+            };
+            match self.wait(next).await {
+                Break(result) => return result,
+                Continue(upcall) => upcall.run(),
+            }
+        }
     }
 
     pub(crate) fn away_until(&self) -> Option<Duration> {

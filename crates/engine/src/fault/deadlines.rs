@@ -23,7 +23,7 @@ use crate::error::{Cause, Failure};
 use crate::limits::{LATE_WARNING, STALL};
 use crate::p2p::Pattern;
 use crate::worker::Worker;
-use crate::{AsyncEvent, CommId, Engine, Envelope, Error, Fabric, Request};
+use crate::{AsyncEvent, CommId, Engine, Envelope, Error, Fabric, Request, Tag};
 
 /// Since when the caller has been waiting for what.
 #[derive(Default)]
@@ -40,7 +40,8 @@ pub(crate) struct MessageDeadlines {
 enum Subject {
     /// The first request, if the caller waits for several.
     Request(Request),
-    Probe(CommId, Option<Rank>),
+    /// Threads that block for different tags wait apart. One that goes round several without blocking has one wait.
+    Probe(CommId, Option<Rank>, Option<Tag>),
 }
 
 /// `Casual` and `Orphan` start again whenever the process sends, or any of its requests starts or ends.
@@ -180,8 +181,11 @@ impl<F: Fabric> Engine<F> {
         if is_blocking && found == Ok(None) {
             self.look_for_deadlock(std::iter::empty(), Some((id, pattern.source)), false);
         }
-        let (worker, comm, subject) =
-            (&mut self.worker, &self.comms[&id], Subject::Probe(id, pattern.source));
+        let (worker, comm, subject) = (
+            &mut self.worker,
+            &self.comms[&id],
+            Subject::Probe(id, pattern.source, pattern.tag.filter(|_| is_blocking)),
+        );
         let peer_table = &comm.peer_table;
         if found == Ok(None) {
             let failure = if id != CommId::JOB && worker.is_overdue(subject, is_blocking) {

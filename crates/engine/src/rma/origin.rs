@@ -102,6 +102,12 @@ impl<F: Fabric> Engine<F> {
         self.await_buffers(id, targets, 0)
     }
 
+    /// Like [`flush_window`](Self::flush_window) of all ranks, and `targets` have then also had the signals so far.
+    pub fn confirm_signals(&mut self, id: CommId, targets: impl Iterator<Item = Rank>) -> Option<Request> {
+        self.with_comm(id, |comm, _| comm.origin().unconfirmed.extend(targets));
+        self.flush_window(id, 0..self.group(id).size())
+    }
+
     /// Starts a request that ends when the commands for `targets` have done with their buffers. `None` if they have. It
     /// leaves out those from before `since` [requests were made](Self::requests_made).
     #[inline]

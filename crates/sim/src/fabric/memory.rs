@@ -78,7 +78,7 @@ impl Memory {
         Rc::ptr_eq(&self.0, &other.0)
     }
 
-    pub(super) fn read(&self, offset: usize, bytes: usize) -> Vec<u8> {
+    pub(crate) fn read(&self, offset: usize, bytes: usize) -> Vec<u8> {
         let mut copy = vec![0; bytes];
         self.read_into(offset, &mut copy);
         copy

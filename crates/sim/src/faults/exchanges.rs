@@ -154,7 +154,7 @@ impl Application<'_> {
         result
     }
 
-    async fn copy(&mut self, parent: &mut Seat, is_mustered: bool) -> Result<Seat, Stop> {
+    pub async fn copy(&mut self, parent: &mut Seat, is_mustered: bool) -> Result<Seat, Stop> {
         let meeting = self.enter(parent);
         let id = TeamId { copy: Some(meeting.1), ..parent.id };
         self.history().found(id, parent.members.clone(), self.caller.now());

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::{Error, Process};
+use shoal_engine::{Backlog, Error, Process};
 use shoal_plan::Call;
 
 use super::schedule::{Cue, Fault, Misdeed};
@@ -130,6 +130,8 @@ pub struct History {
     pub wrong_calls: FxHashSet<(Meeting, Call)>,
     /// The flags that each process brought to each agreement.
     pub ballots: BTreeMap<Meeting, FxHashMap<Process, u32>>,
+    /// For each lap of a generation, what those for whom it went well knew of their messages at its end.
+    pub backlogs: FxHashMap<(TeamId, usize), Vec<Backlog>>,
     pub decisions: BTreeMap<Meeting, Decision>,
     /// Those that the recovery of each team left out.
     pub left_out: FxHashMap<TeamId, Processes>,

@@ -17,6 +17,7 @@ mod reckoning;
 mod schedule;
 mod script;
 mod troubles;
+mod windows;
 mod workload;
 
 use std::cell::RefCell;
@@ -75,6 +76,9 @@ pub const FIRST_WITH_EXCHANGES: u64 = 5_000_000_000_000;
 /// From this seed on, most faults are bad links, and some of those lose only full packets.
 pub const FIRST_WITH_DETOURS: u64 = 5_500_000_000_000;
 
+/// From this seed on, ranks also use windows and operations of their own, and roll back as the resilient loop does.
+pub const FIRST_WITH_MODELS: u64 = 7_000_000_000_000;
+
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 
@@ -82,9 +86,10 @@ pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;
 
 /// The first seed of each kind in a [mixed](mixed_seed) soak, and its share in percent. Seeds with weather or many nodes cost too much for one.
-const MIX: [(u64, u64); 7] = [
+const MIX: [(u64, u64); 8] = [
     (FIRST_WITH_BLACK_HOLES, 15),
-    (FIRST_WITH_EVERY_CALL, 39),
+    (FIRST_WITH_EVERY_CALL, 29),
+    (FIRST_WITH_MODELS, 10),
     (FIRST_WITH_OVERLAPS, 1),
     (FIRST_WITH_EXCHANGES, 5),
     (FIRST_WITH_DETOURS, 30),
@@ -181,7 +186,8 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
     // In all else such a seed is like one with every call.
-    let has_detours = seed >= FIRST_WITH_DETOURS;
+    let is_model = seed >= FIRST_WITH_MODELS;
+    let has_detours = seed >= FIRST_WITH_DETOURS && !is_model;
     let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
     let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
     let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
@@ -225,6 +231,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         has_every_call,
         has_transposes: has_weather,
         has_exchanges,
+        is_model,
         is_sparse,
         processes: setup.nodes.len(),
     };

@@ -30,6 +30,8 @@ pub struct Script {
     pub has_every_call: bool,
     pub has_transposes: bool,
     pub has_exchanges: bool,
+    /// Whether it has windows and users' operations, and rolls back as the resilient loop does.
+    pub is_model: bool,
     /// Whether it makes only calls whose frames and buffers grow no faster than the group.
     pub is_sparse: bool,
     pub processes: usize,
@@ -47,6 +49,9 @@ impl Script {
                 _ => false,
             };
             return std::iter::repeat_with(|| act(rng, size)).find(fits).expect("the draws never end");
+        }
+        if self.is_model && size > 1 && rng.u8(..3) > 0 {
+            return model_act(rng, size);
         }
         if self.has_exchanges && size > 1 && rng.u8(..4) > 0 {
             return exchange(rng, size);
@@ -87,6 +92,38 @@ pub enum Act {
     Swap(Swap),
     Flood(Flood),
     Crowd(Crowd),
+    /// A blocking reduction whose operation is the program's own.
+    UsersReduction(Call),
+    Window(Vec<Epoch>),
+}
+
+/// The size of each rank's part of a window. Long accesses go to its start, and short ones after that.
+pub const PART_BYTES: usize = LONG_ACCESS_BYTES + 2 * SHORT_ACCESS_BYTES;
+const LONG_ACCESS_BYTES: usize = 100_000;
+const SHORT_ACCESS_BYTES: usize = 200;
+
+/// What each rank does to one other between two fences.
+pub struct Epoch {
+    pub accesses: Vec<Access>,
+}
+
+#[derive(Debug)]
+pub struct Access {
+    pub verb: Verb,
+    pub offset: usize,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verb {
+    Accumulate,
+    GetAccumulate,
+    LongPut,
+    LongGet,
+}
+
+impl Verb {
+    pub const ALL: [Self; 4] = [Self::Accumulate, Self::GetAccumulate, Self::LongPut, Self::LongGet];
 }
 
 /// Like a shift, by requests that are made of others.
@@ -174,6 +211,31 @@ fn any_act(rng: &mut Rng, size: usize) -> Act {
         }
         other => other,
     }
+}
+
+fn model_act(rng: &mut Rng, size: usize) -> Act {
+    if rng.bool() {
+        return Act::Window((0..rng.usize(1..=3)).map(|_| epoch(rng)).collect());
+    }
+    let mut calls =
+        std::iter::repeat_with(|| if rng.bool() { call(rng, size) } else { partial_call(rng, size) });
+    Act::UsersReduction(
+        calls.find(|call| call.collective.reduction().is_some()).expect("the draws never end"),
+    )
+}
+
+/// It has at most one long access, since nothing orders those.
+fn epoch(rng: &mut Rng) -> Epoch {
+    let short = |rng: &mut Rng| Access {
+        verb: pick(rng, [Verb::Accumulate, Verb::Accumulate, Verb::GetAccumulate]),
+        offset: LONG_ACCESS_BYTES + rng.usize(..SHORT_ACCESS_BYTES),
+        bytes: pick(rng, [8, SHORT_ACCESS_BYTES]),
+    };
+    let mut accesses: Vec<_> = (0..pick(rng, [0, 1, 3, 40])).map(|_| short(rng)).collect();
+    let (verb, bytes) = (pick(rng, [Verb::LongPut, Verb::LongGet]), pick(rng, [8, 3000, LONG_ACCESS_BYTES]));
+    accesses.extend(rng.bool().then_some(Access { verb, offset: 0, bytes }));
+    rng.shuffle(&mut accesses);
+    Epoch { accesses }
 }
 
 fn exchange(rng: &mut Rng, size: usize) -> Act {

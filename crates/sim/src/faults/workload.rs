@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashSet;
-use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request, SendMode};
+use shoal_engine::{Backlog, CommId, Engine, Error, ErrorKind, Outcome, Process, Request, SendMode};
 use shoal_plan::{Call, Rank};
 
 use super::history::{Activity, Decision, History, Incident, Meeting, Processes, TeamId, Verdict, Wait};
@@ -57,6 +57,8 @@ pub struct Application<'a> {
     pub script: Script,
     /// Decides what this process does in its own way.
     pub whim: Rng,
+    /// The groups that it has joined in this generation.
+    seats: RefCell<Vec<(TeamId, CommId)>>,
 }
 
 impl<'a> Application<'a> {
@@ -66,7 +68,8 @@ impl<'a> Application<'a> {
         reckoning: &'a RefCell<Reckoning>,
         script: Script,
     ) -> Self {
-        Self { whim: script::rng_for(script.seed, ("whim", caller.me())), caller, history, reckoning, script }
+        let whim = script::rng_for(script.seed, ("whim", caller.me()));
+        Self { whim, caller, history, reckoning, script, seats: RefCell::default() }
     }
 
     pub async fn live(mut self) {
@@ -82,6 +85,8 @@ impl<'a> Application<'a> {
                 Err(Stop::Exit) => return,
                 Err(Stop::Recover) => {}
             }
+            self.roll_back();
+            self.seats.take();
             let Ok(next) = self.recover(&mut whole).await else { return };
             self.caller.with(|engine| engine.free(whole.comm));
             whole = next;
@@ -106,10 +111,12 @@ impl<'a> Application<'a> {
             None => history.latest_meeting_began(TeamId::whole(id.generation.saturating_sub(1))),
         };
         history.found(id, members.clone(), begun_at);
+        self.seats.borrow_mut().push((id, comm));
         Seat { id, comm, members, rank, meetings: 0, votes: 0 }
     }
 
     async fn work(&mut self, whole: &mut Seat) -> Result<(), Stop> {
+        let first_balance = self.caller.with(|engine| engine.backlog().balance);
         for lap in 0..LAPS {
             let mut part = None;
             let result = self.lap(whole, &mut part, lap).await;
@@ -117,16 +124,44 @@ impl<'a> Application<'a> {
                 return result;
             }
             if result.is_err() {
+                self.roll_back();
                 part.iter().chain([&*whole]).for_each(|seat| self.revoke(seat));
             }
             part.inspect(|seat| self.caller.with(|engine| engine.free(seat.comm)));
             // Some applications rebuild without asking whether they need to.
             let skips_agreement = script::rng_for(self.script.seed, ("skip", whole.id, lap)).u8(..10) == 0;
+            let own = self.caller.with(|engine| engine.backlog());
+            let own = Backlog { balance: own.balance - first_balance, ..own };
+            self.history().backlogs.entry((whole.id, lap)).or_default().extend(result.is_ok().then_some(own));
             if skips_agreement || !self.agree(whole, result.is_ok()).await? {
                 return Err(Stop::Recover);
             }
+            self.check_commit(whole, lap);
         }
         Ok(())
+    }
+
+    /// A checkpoint is refused if messages seem to be under way. After a lap that went well for all, none is.
+    fn check_commit(&self, whole: &Seat, lap: usize) {
+        let all = &self.history().backlogs[&(whole.id, lap)];
+        if self.script.is_model && all.len() == whole.members.len() {
+            let is_quiet = all.iter().map(|it| it.balance).sum::<i64>() == 0
+                && all.iter().all(|it| !it.has_unreceived && !it.is_receiving);
+            assert!(is_quiet, "a commit would be refused after lap {lap} of {:?}: {all:?}", whole.id);
+        }
+    }
+
+    /// A model revokes all its groups at once, whatever is under way in them.
+    fn roll_back(&self) {
+        if !self.script.is_model {
+            return;
+        }
+        self.caller.with(Engine::revoke_all);
+        for &(id, comm) in &*self.seats.borrow() {
+            if self.caller.with(|engine| engine.knows(comm) && engine.is_revoked(comm)) {
+                self.note_revocation(id);
+            }
+        }
     }
 
     async fn lap(&mut self, whole: &mut Seat, part: &mut Option<Seat>, lap: usize) -> Result<(), Stop> {
@@ -154,6 +189,8 @@ impl<'a> Application<'a> {
                 Act::Swap(swap) => self.swap(seat, swap).await?,
                 Act::Flood(flood) => self.flood(seat, &flood).await?,
                 Act::Crowd(crowd) => self.crowd(seat, &crowd).await?,
+                Act::UsersReduction(call) => self.reduce_by_own_operation(seat, &call).await?,
+                Act::Window(epochs) => self.window(seat, &epochs).await?,
             }
         }
         Ok(())
@@ -207,7 +244,7 @@ impl<'a> Application<'a> {
         Ok(())
     }
 
-    async fn collectives(
+    pub async fn collectives(
         &mut self,
         seat: &Seat,
         calls: Vec<(Meeting, CommId, &Call)>,
@@ -222,6 +259,15 @@ impl<'a> Application<'a> {
             }
         }
         result
+    }
+
+    /// The operation runs only while its rank waits, so no rank computes inside the call.
+    async fn reduce_by_own_operation(&mut self, seat: &mut Seat, call: &Call) -> Result<(), Stop> {
+        let calls = vec![(seat.next_meeting(), seat.comm, call)];
+        self.caller.set_own_operations(true);
+        let started = self.start_collectives(seat, calls, None).remove(0);
+        self.caller.set_own_operations(false);
+        self.finish_collective(seat, started).await.map_err(|_| self.insist_on_refusal(seat))
     }
 
     /// The groups all have the members of `seat`.
@@ -519,9 +565,13 @@ impl<'a> Application<'a> {
         history.waits_when_finalized.insert(self.caller.me(), history.waits.len());
     }
 
-    pub fn revoke(&self, seat: &Seat) {
+    fn note_revocation(&self, id: TeamId) {
         let revocation = (self.caller.me(), self.caller.turn_began());
-        self.history().teams.entry(seat.id).and_modify(|team| team.revocations.push(revocation));
+        self.history().teams.entry(id).and_modify(|team| team.revocations.push(revocation));
+    }
+
+    pub fn revoke(&self, seat: &Seat) {
+        self.note_revocation(seat.id);
         let failed = self.caller.with(|engine| {
             engine.revoke(seat.comm);
             engine.failed(seat.comm)

@@ -245,3 +245,23 @@ fn a_deserter_that_has_joined_a_new_group_is_one_no_longer() {
     };
     Simulation::new(&setup(None), program).run(2 * LIMIT);
 }
+
+/// Two threads block on one source. One gets a message in each second, and the other never does.
+#[test]
+fn probes_for_different_tags_have_their_own_deadlines() {
+    let program = async |caller: Caller| {
+        let (world, mut failed_at) = (caller.world().await, None);
+        if caller.me() == 1 {
+            caller.finish(caller.send(world, 0, 1, Vec::new(), SendMode::Standard)).await.unwrap();
+            return caller.compute(3 * LIMIT).await;
+        }
+        while failed_at.is_none() && caller.now() < 2 * LIMIT {
+            let probe = |tag| caller.with(|engine| engine.probe_insisting(world, Some(1), Some(tag)));
+            probe(1).unwrap();
+            failed_at = probe(2).err().map(|_| caller.now());
+            caller.compute(SECOND).await;
+        }
+        assert!(failed_at.is_some_and(|at| at.abs_diff(LIMIT) < 2 * SECOND), "{failed_at:?}");
+    };
+    Simulation::new(&setup(Some(LIMIT)), program).run(4 * LIMIT);
+}

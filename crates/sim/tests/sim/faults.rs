@@ -47,6 +47,11 @@ fn every_promise_holds_for_every_kind_of_call() {
 }
 
 #[test]
+fn every_promise_holds_for_windows_users_operations_and_rollbacks() {
+    all_pass(faults::FIRST_WITH_MODELS, SEEDS / 3);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }

@@ -223,10 +223,12 @@ impl Window {
     /// Completes all accesses, and tells `targets` so.
     pub fn end_access(&self, targets: &[Rank]) -> Result<()> {
         self.flush(self.comm.side())?;
-        self.comm
-            .runtime
-            .with(|engine| engine.signal_ranks(self.comm.comm, targets, WindowMessage::Completed));
-        Ok(())
+        // Otherwise a later barrier could overtake the news, and a target's test after that would still say no.
+        self.wait_for(|engine| {
+            engine.signal_ranks(self.comm.comm, targets, WindowMessage::Completed);
+            let afar = targets.iter().copied().filter(|&target| self.local(target).is_none());
+            engine.confirm_signals(self.comm.comm, afar)
+        })
     }
 
     /// Waits for the request of a [post](Self::post).
