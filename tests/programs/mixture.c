@@ -6,6 +6,8 @@
 #include "sandbox.h"
 
 #include <pthread.h>
+#include <signal.h>
+#include <sys/wait.h>
 
 enum { MOST_THREADS = 3, MOST_RANKS = 256, MANY_RANKS = 32 };
 
@@ -149,12 +151,39 @@ static void mixed(void) {
         pthread_join(walks[i].thread, NULL);
 }
 
+/* Each rank clears a bit that changes from one vote to the next. */
+static void votes(Walk *w) {
+    for (int left = draw(w, 100); left >= 0; left--) {
+        int shift = draw(w, 8), flags = ~(1 << (rank + shift));
+        MPIX_Comm_agree(w->comm, &flags);
+        CHECK(flags == ~(((1 << size) - 1) << shift), "the result is %#x", flags);
+    }
+}
+
+/* One kind of act goes on while a child keeps pausing one rank, for too short a time to be a fault. Seeds in a row have each
+ * act with each rank. */
+static void mixed_with_pauses(void) {
+    void (*const acts[])(Walk *) = {votes, any_collective, sums, transpose, flood};
+    Walk w = {.comm = WORLD, .seed = argument};
+    int victim = argument % size;
+    pid_t me = getpid(), child = rank == victim ? fork() : -1;
+    for (int left = 16; child == 0; left--) {
+        usleep(100000), kill(me, SIGSTOP), usleep(1600000);
+        if (kill(me, SIGCONT) || left == 1)
+            _exit(0);
+    }
+    for (int is_over = false; !is_over; MPI_Bcast(&is_over, 1, MPI_INT, victim, WORLD)) {
+        acts[argument / size % LENGTH(acts)](&w);
+        is_over = rank == victim && waitpid(child, NULL, WNOHANG);
+    }
+}
+
 static void mixed_without_reading(void) {
     forbid_reading_other_processes();
     mixed();
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(mixed), CASE(mixed_without_reading)};
+    const Case cases[] = {CASE(mixed), CASE(mixed_with_pauses), CASE(mixed_without_reading)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -33,3 +33,8 @@ fn any_mix_is_exact_on_over_128_ranks() {
 fn any_mix_is_exact_on_equal_nodes() {
     mixes("2x8", 21..24);
 }
+
+#[test]
+fn short_pauses_only_delay_votes() {
+    Program::test("mixture").job("mixed_with_pauses 2").layout("2x2").run().assert_passed();
+}

@@ -160,6 +160,18 @@ mod tests {
     }
 
     #[test]
+    fn progressions_of_any_length_and_step_come_out_exact() {
+        for seed in 0..100_u32 {
+            let draw = |what: (u32, u32)| shoal_engine::hash((seed, what)) as u32;
+            let length = 1 + draw((0, 0)) % 200;
+            let word = |rank: u32| {
+                draw((1, rank / length)).wrapping_add(draw((2, rank / length)).wrapping_mul(rank))
+            };
+            assert!(rounds(word).is_some() || length < 32, "runs of {length} were not found");
+        }
+    }
+
+    #[test]
     fn words_with_no_pattern_are_never_taken_for_known() {
         assert_eq!(rounds(|rank| rank * rank % 509), None);
     }

@@ -24,6 +24,7 @@ use shoal_plan::{Node, Rank};
 
 use super::invalid::{Address, is_invalid_create};
 use super::query::{CreateQuestion, Schedule};
+use super::retractions::Retraction;
 use super::roll_call::{Place, RollCall, Title};
 use crate::comm::create::PendingCreate;
 use crate::comm::create::failed::Origin;
@@ -190,7 +191,7 @@ impl<M: Clone> CreateFromGroup<M> {
         }
         let heard = self.listen(engine, parent);
         if heard.is_ok() && self.create_queries.take_turn(engine.worker.clock) {
-            self.send_queries(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
+            self.send_queries(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)), None);
         }
         let result = match heard {
             Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
@@ -254,12 +255,19 @@ impl<M: Clone> CreateFromGroup<M> {
         }
     }
 
-    fn send_queries<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
+    fn send_queries<F: Fabric<Region = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        parent: CommId,
+        is_stuck: bool,
+        retraction: Option<Retraction>,
+    ) {
         let (holds_up, has_parent) = (self.holds_up, parent != CommId::JOB);
         let name = (self.departed_member.is_some() || holds_up.is_some()).then_some(self.reply.name);
         let departed_member = self.departed_member.map(|rank| engine.group(parent).process(rank));
         let is_overdue = self.deadline.is_overdue(&engine.worker);
-        let question = CreateQuestion { name, departed_member, holds_up, is_stuck, is_overdue, has_parent };
+        let question =
+            CreateQuestion { name, departed_member, holds_up, is_stuck, is_overdue, has_parent, retraction };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || departed_member.is_some() || !has_parent)
         {
             engine.send_query(self.address, neighbour.rank, question);
@@ -287,6 +295,9 @@ impl<M: Clone> CreateFromGroup<M> {
                 return Err(peer_table.blame(neighbour.rank, Cause::OtherGroup));
             }
             if neighbour.is_below {
+                let retracted =
+                    engine.create_queries.retractions.of(self.address, neighbour.rank, reply.name);
+                retracted.filter(|failure| failure.fits(peer_table.size())).map_or(Ok(()), Err)?;
                 self.reply.origin.attempt = self.reply.origin.attempt.max(reply.origin.attempt);
                 self.reply.place = self.reply.place.max(reply.place);
             } else {
@@ -383,7 +394,7 @@ impl<M: Clone> CreateFromGroup<M> {
     fn give_up<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, failure: Failure) {
         let is_crossed = failure.cause == Cause::Crossed;
         if is_crossed {
-            self.send_queries(engine, parent, true);
+            self.send_queries(engine, parent, true, None);
             let peers: Vec<_> = self.unheard.iter().map(|it| engine.group(parent).process(it.rank)).collect();
             engine.reject_crossed_calls(self.address, &peers);
         }
@@ -391,7 +402,7 @@ impl<M: Clone> CreateFromGroup<M> {
         if parent == CommId::JOB {
             // A neighbour that rejects the call must use up those control messages.
             if !is_crossed {
-                self.send_queries(engine, parent, false);
+                self.send_queries(engine, parent, false, Some(Retraction { name: self.reply.name, failure }));
             }
             engine.note_unsettled(&self.group, self.parts());
         } else {

@@ -13,6 +13,7 @@ pub(crate) mod intercomm;
 pub(crate) mod intercomm_failure;
 pub(crate) mod invalid;
 pub(crate) mod query;
+mod retractions;
 pub(crate) mod roll_call;
 
 use std::sync::Arc;

@@ -24,6 +24,7 @@ use shoal_plan::Rank;
 
 use super::from_group::CALL;
 use super::invalid::{Address, is_invalid_create};
+use super::retractions::{Retraction, Retractions};
 use crate::comm::{Comm, CommState};
 use crate::error::{Cause, Failure, Finding};
 use crate::fault::Answer;
@@ -70,6 +71,8 @@ pub(crate) struct CreateQuestion {
     pub is_overdue: bool,
     /// An error closes the communicator that the control messages go by, so no rejection is kept of such a call.
     pub has_parent: bool,
+    /// The waiter has given up, so its report no longer stands.
+    pub retraction: Option<Retraction>,
 }
 
 /// A peer whose query this process could not answer, and its latest query.
@@ -89,6 +92,7 @@ pub(crate) struct CreateQueries {
     pub(crate) forecast: Option<(u64, Finding)>,
     /// How many requests had been made when this process last got a new communicator.
     pub created_at: u64,
+    pub(super) retractions: Retractions,
 }
 
 /// When a call is to send its next queries.
@@ -194,6 +198,11 @@ impl<F: Fabric> Engine<F> {
     #[cold]
     pub(crate) fn heed_create_queries(&mut self) {
         for (id, from, answer) in std::mem::take(&mut self.worker.create_queries) {
+            if let Answer::CreateQuery(query) = answer
+                && let Some(retraction) = query.question.retraction
+            {
+                self.create_queries.retractions.note(query.address(id), from, retraction);
+            }
             match answer {
                 Answer::CreateQuery(create_query) if self.is_awaited(id, from, create_query) => {
                     self.heed(id, from, create_query)
