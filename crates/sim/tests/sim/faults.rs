@@ -47,6 +47,11 @@ fn every_promise_holds_for_every_kind_of_call() {
 }
 
 #[test]
+fn every_promise_holds_for_windows_users_operations_and_rollbacks() {
+    all_pass(faults::FIRST_WITH_MODELS, SEEDS / 3);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
@@ -231,9 +236,7 @@ fn an_error_is_in_time_with_three_bad_links_among_four_nodes() {
     all_pass(5_500_730_083_984, 1);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "called shrink, but rank 3 called agree")]
 fn overlapping_votes_under_faults_end_in_no_mismatch() {
     all_pass(4_000_860_007_054, 1);
 }
