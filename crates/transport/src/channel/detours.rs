@@ -6,6 +6,8 @@
 //!
 //! The path that has passed becomes the node's [advice](super::path::Advice), and other channels take it without a search.
 
+mod probing;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -16,7 +18,7 @@ use shoal_plan::Lane;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
-    LONGEST_SKIP, STANDBY_DELAY, SWEEP_CHECKS, SWEEP_WIDTH, TICK, TRIAL_BYTES,
+    LONGEST_SKIP, STANDBY_DELAY, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -34,12 +36,34 @@ enum Want {
     Return,
 }
 
+/// Whom a trial is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Channel(Route),
+    /// The node's [check](super::reach).
+    Check,
+    /// The [test](super::link_tests) of the link to `peer`.
+    Test {
+        peer: Process,
+        is_signed: bool,
+    },
+}
+
+impl Purpose {
+    fn route(self) -> Option<Route> {
+        if let Self::Channel(route) = self { Some(route) } else { None }
+    }
+
+    fn tested(self) -> Option<Process> {
+        if let Self::Test { peer, .. } = self { Some(peer) } else { None }
+    }
+}
+
 /// A trial that this process has begun for itself.
 struct Attempt<S> {
     stream: S,
     trial: Trial,
-    /// `None` if it is a [check](super::reach).
-    route: Option<Route>,
+    purpose: Purpose,
     path: Path,
     /// By the process's running time, as are all times here.
     started_at: Duration,
@@ -68,6 +92,10 @@ pub(super) struct Detours<S> {
     should_skip: bool,
     /// Whether this process has begun a [check](super::reach), and no data has passed since.
     is_checking: bool,
+    /// How long the connect of the latest trial took. It is a guess until one has opened.
+    round_trip: Duration,
+    /// Whether a trial has passed in spite of lost packets.
+    has_seen_losses: bool,
     mtu: Option<usize>,
     /// The node's count of changes when `mtu` was read.
     mtu_changes: u8,
@@ -85,6 +113,8 @@ impl<S> Detours<S> {
             relayed_since: BTreeMap::new(),
             should_skip: false,
             is_checking: false,
+            round_trip: STANDBY_DELAY,
+            has_seen_losses: false,
             mtu,
             mtu_changes: 0,
         }
@@ -92,6 +122,16 @@ impl<S> Detours<S> {
 
     pub fn streams(&self) -> usize {
         self.attempts.len()
+    }
+
+    /// Whether trials have been seen to fail though some path worked.
+    pub fn are_trials_chancy(&self) -> bool {
+        self.latest_path.is_some() || self.has_seen_losses
+    }
+
+    /// How long a test may keep its place from another.
+    fn test_time(&self) -> Duration {
+        2 * TICK + TICK * (TEST_ROUND_TRIPS * self.round_trip).div_duration_f32(TICK) as u32
     }
 
     /// Whether ticks have anything to do.
@@ -216,28 +256,41 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if want == Want::Search && self.detours.searches == 0 || !self.make_room_for_attempt(want) {
                 put_off.push_back(route);
             } else if let Some(path) = self.choose_path(route, want) {
-                self.attempt_path(route, path);
+                self.attempt_path(route.peer, Purpose::Channel(route), path);
             }
         }
         self.detours.queue = put_off;
     }
 
+    /// Tests go first, since no data waits for them.
     pub(super) fn end_oldest_attempt(&mut self) {
-        if let Some((_, oldest)) = self.detours.attempts.pop_first() {
+        let number =
+            self.oldest_test().or(self.detours.attempts.first_key_value()).map(|(&number, _)| number);
+        if let Some(oldest) = number.and_then(|number| self.detours.attempts.remove(&number)) {
+            if let Some(peer) = oldest.purpose.tested()
+                && self.cx.running < oldest.started_at + self.detours.test_time()
+            {
+                self.link_tests.void_trial(peer);
+            }
             self.cx.link.close(oldest.stream, Ending::Abort);
         }
     }
 
-    /// The oldest attempt makes way for a search, and once it is overdue for any other.
+    fn has_room_for_attempt(&self) -> bool {
+        self.detours.streams() < self.caps.trials() && self.spare_files() > 0
+    }
+
+    /// A test makes way for any other attempt. The oldest attempt makes way for a search, and once it is overdue for any other.
     fn make_room_for_attempt(&mut self, want: Want) -> bool {
-        let has_room = |this: &Self| this.detours.streams() < this.caps.trials() && this.spare_files() > 0;
-        if !has_room(self)
+        if !self.has_room_for_attempt()
             && let Some(oldest) = self.detours.attempts.values().next()
-            && (want == Want::Search || self.cx.running >= oldest.started_at + STANDBY_DELAY)
+            && (want == Want::Search
+                || self.oldest_test().is_some()
+                || self.cx.running >= oldest.started_at + STANDBY_DELAY)
         {
             self.end_oldest_attempt();
         }
-        has_room(self)
+        self.has_room_for_attempt()
     }
 
     /// Says which path a channel tries next, and notes that it has.
@@ -254,6 +307,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 Some(Path::Direct)
             }
             Want::Search => {
+                // The agents may learn of a node's last link only after the search has passed the likely paths.
+                let gateway = self.cx.advice(route.peer).get().gateway;
+                if std::mem::replace(&mut watchdog.known_gateway, gateway) != gateway {
+                    watchdog.searches = 0;
+                }
                 let (step, should_skip) = (watchdog.searches, std::mem::take(&mut self.detours.should_skip));
                 (watchdog.searches, watchdog.searched_at) =
                     (step + usize::from(!should_skip), self.cx.running);
@@ -315,60 +373,73 @@ impl<L: Link, C: Clock> Channels<L, C> {
         Some(residents[number.checked_rem(residents.len())?])
     }
 
-    fn attempt_path(&mut self, route: Route, path: Path) {
+    fn attempt_path(&mut self, peer: Process, purpose: Purpose, path: Path) -> bool {
         let listener = match path {
             Path::Relay { node, .. } => {
                 let residents = self.cx.directory.residents(node.into()).len();
                 let number = self.roll(residents);
                 self.pick_resident(node.into(), number)
             }
-            Path::Direct | Path::Rail(_) => Some(route.peer),
+            Path::Direct | Path::Rail(_) => Some(peer),
         };
-        if let Some(listener) = listener {
-            self.attempt(listener, Some(route), path);
-        }
+        listener.is_some_and(|listener| self.attempt(listener, purpose, path))
     }
 
-    fn attempt(&mut self, listener: Process, route: Option<Route>, path: Path) {
-        let waiting_bytes = match route.and_then(|route| self.channels.get(&route)) {
+    /// Returns false if the process has no file for it.
+    fn attempt(&mut self, listener: Process, purpose: Purpose, path: Path) -> bool {
+        let waiting_bytes = match purpose.route().and_then(|route| self.channels.get(&route)) {
             Some(_) if path == Path::Direct => usize::MAX,
             channel => channel.map_or(0, |channel| channel.outbox.bytes),
         };
         let mtu = self.detours.mtu.filter(|mtu| TRIAL_BYTES.contains(mtu));
         let bytes = mtu.unwrap_or(waiting_bytes.clamp(*TRIAL_BYTES.start(), *TRIAL_BYTES.end()));
-        let target = route.map_or((listener, Lane::Small), |route| (route.peer, route.lane));
+        let (target, is_signed) = match purpose {
+            Purpose::Channel(route) => ((route.peer, route.lane), false),
+            Purpose::Check => ((listener, Lane::Small), false),
+            Purpose::Test { peer, is_signed } => ((peer, Lane::Small), is_signed),
+        };
         let (number, started_at) = (self.detours.next_number(), self.cx.running);
-        match Trial::start(&mut self.cx, listener, target, path, bytes) {
+        match Trial::start(&mut self.cx, listener, target, (path, is_signed), bytes) {
             Ok((trial, stream)) => {
                 self.advance(
                     number,
                     Attempt {
                         stream,
                         trial,
-                        route,
+                        purpose,
                         path,
                         started_at,
                         heard_at: started_at,
                         has_slow_relay: false,
                     },
                 );
+                true
             }
             Err(error) if super::table::is_lack_of_files(&error) => {
-                // A check that is getting nowhere may have the last socket.
+                // A test, or a check that is getting nowhere may have the last socket.
                 let streams = self.detours.streams();
+                let (is_pressing, test_time) = (purpose.tested().is_none(), self.detours.test_time());
+                if self
+                    .oldest_test()
+                    .is_some_and(|(_, it)| is_pressing || started_at >= it.started_at + test_time)
+                {
+                    self.end_oldest_attempt();
+                }
                 self.end_attempts(|it| {
-                    it.route.is_none() && (!it.trial.is_open() || started_at >= it.heard_at + STANDBY_DELAY)
+                    it.purpose == Purpose::Check
+                        && (is_pressing && !it.trial.is_open() || started_at >= it.heard_at + STANDBY_DELAY)
                 });
                 if self.detours.streams() < streams {
-                    return self.attempt(listener, route, path);
+                    return self.attempt(listener, purpose, path);
                 }
-                if self.detours.attempts.values().all(|attempt| attempt.route.is_some()) {
+                if self.detours.attempts.values().all(|attempt| attempt.purpose.route().is_some()) {
                     self.excuse_check();
                 }
                 // A connection makes way for the next attempt.
                 self.retire_up_to(1);
+                false
             }
-            Err(_) => {}
+            Err(_) => true,
         }
     }
 
@@ -380,15 +451,34 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn advance(&mut self, number: u64, mut attempt: Attempt<L::Stream>) {
-        match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
-            Ok(false) => _ = self.detours.attempts.insert(number, attempt),
-            Ok(true) => self.take_path(attempt),
-            Err(_) => {
+        if let Some(peer) = attempt.purpose.tested()
+            && self.meets_queue(&mut attempt, peer)
+        {
+            self.cx.link.close(attempt.stream, Ending::Abort);
+            return self.pass_test(peer);
+        }
+        let was_open = attempt.trial.is_open();
+        let outcome = attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number));
+        if !was_open && attempt.trial.is_open() {
+            // A connect whose SYN was repeated may not have been timed.
+            self.detours.round_trip =
+                self.cx.link.round_trip(&mut attempt.stream).unwrap_or(self.cx.running - attempt.started_at);
+        }
+        if matches!(outcome, Ok(true)) {
+            let (link, stream) = (&mut self.cx.link, &mut attempt.stream);
+            self.detours.has_seen_losses |=
+                link.lost_packets(stream) + link.receipt(stream).resent_packets > 0;
+        }
+        match (outcome, attempt.purpose) {
+            (outcome, Purpose::Test { peer, .. }) => self.advance_test(number, attempt, peer, outcome),
+            (Ok(false), _) => _ = self.detours.attempts.insert(number, attempt),
+            (Ok(true), _) => self.take_path(attempt),
+            (Err(_), _) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
                 }
-                if let Some(route) = attempt.route.filter(|_| attempt.trial.has_found_no_room()) {
+                if let Some(route) = attempt.purpose.route().filter(|_| attempt.trial.has_found_no_room()) {
                     self.excuse_wait_for_relay(route.peer, |_| true);
                 }
                 self.cx.link.close(attempt.stream, Ending::Abort);
@@ -403,7 +493,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             attempt.has_slow_relay |= cx.running >= attempt.started_at + 2 * TICK
                 && attempt.trial.is_unanswered()
                 && cx.link.receipt(&mut attempt.stream).undelivered_bytes == 0;
-            let Some(Route { peer, .. }) = attempt.route.filter(|_| attempt.has_slow_relay) else { continue };
+            let Some(Route { peer, .. }) = attempt.purpose.route().filter(|_| attempt.has_slow_relay) else {
+                continue;
+            };
             if attempt.path == cx.advice(peer).get().path && cx.reach().is_relayed(peer, cx.clock.now()) {
                 peers.insert(cx.directory.node_of(peer), peer);
             }
@@ -422,7 +514,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     /// Moves a channel to a stream whose trial has passed, if it still has a reason to.
-    fn take_path(&mut self, Attempt { mut stream, route, path, started_at, .. }: Attempt<L::Stream>) {
+    fn take_path(&mut self, Attempt { mut stream, purpose, path, started_at, .. }: Attempt<L::Stream>) {
+        let route = purpose.route();
         if let Some(Route { peer, .. }) = route.filter(|_| path == Path::Direct) {
             let (round_trip, traffic) = (self.cx.link.average_round_trip(&mut stream), self.cx.traffic(peer));
             let is_full =
@@ -459,7 +552,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if trial_time > TICK && !channel.watchdog.is_damaged() {
             channel.watchdog.excuse_slow_path();
         }
-        self.end_attempts(|attempt| attempt.route == Some(route));
+        self.end_attempts(|attempt| attempt.purpose == purpose);
         self.detours.searches += 2;
         self.note_path(route.peer, path);
         self.update(route, |channel, cx| channel.move_to(cx, stream, path));
@@ -517,95 +610,33 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.detours.is_checking = false;
     }
 
-    /// See [`Transport::check_reach`](shoal_engine::Transport::check_reach).
-    pub fn check_reach(&mut self) {
-        if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
-            return;
-        }
-        self.review_mtu();
-        let (nodes, mut has_begun) = (self.nodes_to_check(), false);
-        // One bad process there must not fail check after check.
-        let turn = self.cx.directory.node_of(self.cx.me) + self.cx.reach().open_checks();
-        for node in nodes {
-            let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
-            if let Some(listener) = self.pick_resident(node, turn)
-                && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
-            {
-                self.attempt(listener, None, path);
-                has_begun = true;
-            }
-        }
-        if !has_begun {
-            self.excuse_check();
-        }
-        self.detours.is_checking = true;
-        self.expect_tick(true);
-    }
-
-    /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.
-    pub(super) fn return_check(&mut self, peer: Process) {
-        let [own, theirs] = [self.cx.me, peer].map(|process| self.cx.directory.node_of(process));
-        if self.cx.reach().open_checks() > 1
-            && !self.cx.directory.share_links(own, theirs)
-            && self.make_room_for_attempt(Want::Return)
-        {
-            self.attempt(peer, None, Path::Rail(self.cx.directory.rail(peer) as u8));
-            self.expect_tick(true);
-        }
-    }
-
-    /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
-    fn nodes_to_check(&mut self) -> Vec<usize> {
-        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
-        let mut others: Vec<_> = (0..living.len())
-            .filter(|&node| living[node] && !self.cx.directory.share_links(node, own))
-            .collect();
-        let (failures, is_other) =
-            (self.cx.reach().open_checks().saturating_sub(1), |it: &_| others.contains(it));
-        // The last node to answer may since have been lost, and the last that was heard may be the one that is cut off.
-        let answerer =
-            self.cx.reach().answerer().filter(|_| failures == 0 || failures > 2 && self.roll(2) == 0);
-        let contact = Some(self.cx.reach().contact()).filter(|_| self.roll(2) == 0);
-        let random = others.get(self.roll(others.len())).copied();
-        let likeliest = [answerer, contact, random].into_iter().flatten().find(is_other);
-        // Nodes with close numbers tend to share a switch.
-        others.sort_by_key(|node| node.abs_diff(own));
-        let width = others.len().div_ceil(SWEEP_CHECKS).clamp(1, SWEEP_WIDTH);
-        let sweep = failures
-            .checked_sub(1)
-            .filter(|&it| it < SWEEP_CHECKS)
-            .and_then(|it| others.chunks(width).nth(it));
-        likeliest
-            .into_iter()
-            .chain(sweep.into_iter().flatten().copied().filter(|&it| Some(it) != likeliest))
-            .collect()
-    }
-
-    /// Something other than the network has kept a check from passing.
-    fn excuse_check(&self) {
-        self.cx.reach().excuse(self.cx.clock.now());
-    }
-
     /// Ends the attempts that have got nowhere. One that is [held](super::trial) has reached its host, so it excuses the
     /// node's check or the channel's stall, as a receipt would on a direct connection.
     fn review_attempts(&mut self) {
-        let (running, cx) = (self.cx.running, &mut self.cx);
-        for Attempt { stream, trial, route, heard_at, .. } in self.detours.attempts.values_mut() {
+        let (running, cx, mut held_tests) = (self.cx.running, &mut self.cx, Vec::new());
+        for Attempt { stream, trial, purpose, path, heard_at, .. } in self.detours.attempts.values_mut() {
             // The connect takes one round trip, and the answer another.
             let is_overdue = running >= *heard_at + 3 * cx.link.round_trip(stream).unwrap_or_default();
-            if route.is_none() && is_overdue && trial.hold(&mut cx.link, stream) {
+            if let Some(peer) = purpose.tested() {
+                if !path.is_relayed() && is_overdue && trial.hold(&mut cx.link, stream) {
+                    cx.tests(peer).note_pass(cx.clock.now());
+                    held_tests.push(peer);
+                }
+            } else if *purpose == Purpose::Check && is_overdue && trial.hold(&mut cx.link, stream) {
                 *heard_at = running;
                 cx.reach().excuse(cx.clock.now());
             } else if std::mem::take(&mut trial.is_held_by_relay)
-                && let Some(channel) = route.and_then(|route| self.channels.get_mut(&route))
+                && let Some(channel) = purpose.route().and_then(|route| self.channels.get_mut(&route))
             {
                 *heard_at = running;
                 channel.watchdog.note_busy_peer();
             }
         }
-        self.end_attempts(|Attempt { route, started_at, heard_at, .. }| {
+        self.end_attempts(|Attempt { purpose, started_at, heard_at, .. }| {
             // A held check sends only short packets, so it must not speak for the node for ever.
-            running >= *heard_at + HELLO_TIMEOUT || route.is_none() && running >= *started_at + LONGEST_EXCUSE
+            running >= *heard_at + HELLO_TIMEOUT
+                || *purpose == Purpose::Check && running >= *started_at + LONGEST_EXCUSE
+                || purpose.tested().is_some_and(|peer| held_tests.contains(&peer))
         });
     }
 
