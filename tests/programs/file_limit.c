@@ -191,5 +191,8 @@ int main(int argc, char **argv) {
                           CASE(raises_its_limit_and_reopens), CASE(uses_up_its_descriptors),
                           CASE(opens_at_its_limit), CASE(forks), CASE(steps_with_equal_limits),
                           CASE(connects_with_equal_limits), CASE(connects_with_few_files)};
+    for (int files = getenv("OWN_FILES") ? atoi(getenv("OWN_FILES")) : 0; files > 0; files--)
+        if (open("/dev/null", O_RDONLY) < 0)
+            return EXIT_FAILURE;
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -95,8 +95,11 @@ fn equal_limits_make_room_for_every_connection_and_leave_the_program_the_rest() 
 
 #[test]
 fn the_limit_is_not_lowered_onto_the_numbers_in_use() {
-    let job = Program::test("file_limit").job("connects_with_few_files").layout("20x1");
-    job.open_files(48).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+    // With some files of the program's own, the numbers in use reach to where the limit would be lowered.
+    for own_files in ["0", "3", "6"] {
+        let job = Program::test("file_limit").job("connects_with_few_files").layout("20x1").open_files(48);
+        job.env("OWN_FILES", own_files).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+    }
 }
 
 #[test]
