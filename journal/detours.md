@@ -128,6 +128,7 @@ Seed 2000000000395 seemed to give an error 13.7 s after it was due. The oracle t
 With a tenth of the packets lost, that scan ran for 11.8 s before the damaged process had a frame to send, and the error came 2.3 s later (simulated).
 Probes used to find such a link before any data did, and the promise now counts from when data begins to wait. So in weather the oracle times damage from the first frame
 that the culprit's channels hold under it, and holds the call to its pace until then. Without weather it is unchanged.
+That excuse has [since gone](eased-tests.md).
 
 ## Replayed trials
 

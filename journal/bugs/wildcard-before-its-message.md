@@ -14,5 +14,5 @@ So are cuts, pauses and deaths, and every receive that names its source.
 
 **Cost.** None.
 
-**Still open.** In seed 5000880010179 a receive from any rank had its error for a broken link to its sender 22.5 s after it began, and 17.2 s after the oracle's clock had started. A tenth of the datagrams were lost.
-It fails at 5dcdeba too. It was not traced, and no mend was tried. `and_one_in_which_it_hears_of_the_link_late` is expected to fail.
+**Never traced.** In seed 5000880010179 a receive from any rank had its error for a broken link to its sender 22.5 s after it began, and 17.2 s after the oracle's clock had started. A tenth of the datagrams were lost.
+It failed at 5dcdeba too. It passes since detours have changed its run, as `and_one_in_which_it_heard_of_the_link_late`.
