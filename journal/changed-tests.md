@@ -39,4 +39,4 @@ Of the 15 that pass, most guard against a bug that a later fix had made. So the 
 | `the_limit_is_not_lowered_onto_the_numbers_in_use` | **It could not fail.** It now also runs with files of the program's own: 8 runs of 8 fail with the release, and 0 of 80 with the fix. With 12 such files, one rank of 20 had only five numbers left even with the fix |
 | `a_build_that_only_records_its_widening_flag_is_right_or_refused` | It holds on to what the release did right, so it passes on both |
 | `test_a_signal_ends_a_launcher_whose_news_nobody_hears` | Its bug came after the release. It was not run on that code |
-| `test_a_link_that_is_slow_for_a_while_costs_no_error_and_no_device` | **It has never been seen to fail,** though the release has its bug |
+| `test_a_link_that_is_slow_for_a_while_costs_no_error_and_no_device` | It had never failed. Its link is now slow for 45 s, not 30, and it runs on for 15 s. Then 2 runs of 6 fail with the release, and 0 of 8 with the fix |

@@ -46,8 +46,9 @@ class FallingBack(JobTest):
         def fault(network: rig.Network) -> None:
             time.sleep(1)
             network.throttle(0, "1mbit")
-            time.sleep(30)
+            time.sleep(45)
             network.heal()
+            time.sleep(15)
 
         self.run_job(2, 4, "transposes-until-go", fault, on("net;ofi_rxm"), limit_s=120)
         self.assertEqual([event.text for event in self.events("outcome")], [""] * 8)
