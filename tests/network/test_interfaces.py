@@ -9,13 +9,15 @@ import unittest
 
 import rig
 from job import Job
-from test_faults import ERROR_S, LATE_S, SHRINK_S, JobTest
+from test_faults import ERROR_S, LATE_S, SHRINK_S, STALL_MS, JobTest
 
 RANKS_OWN = f"th sport != {rig.RENDEZVOUS_PORT} th dport != {rig.RENDEZVOUS_PORT}"
 FULL = "ip protocol tcp meta length gt 1400"
 SYN = "tcp flags & (syn | ack) == syn"
 # How long the partners of trials.c's `pairs` compute, and then as long as their own error may take.
 PAIRS_S = LATE_S + ERROR_S + 3
+# What each further bad link may add to a stall, by docs/design/detours.md.
+NEXT_LINK_MS = 3000
 
 
 def two_rails(shares_subnet):
@@ -190,7 +192,9 @@ class Cuts(JobTest):
             time.sleep(ERROR_S)
 
         self.run_job(3, 4, "transposes-until-go", fault, two_rails(shares_subnet))
-        self.assert_transposes_hardly_stall(range(12))
+        # The interface is an end of two links, and a call can meet those in turn.
+        self.assert_all_succeed_in_time(range(12))
+        self.assertLessEqual(max(event.value for event in self.events("outcome")), STALL_MS + NEXT_LINK_MS)
 
     def test_transposes_go_on_when_the_cable_is_pulled(self):
         self.assert_transposes_go_on(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
