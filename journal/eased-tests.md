@@ -16,7 +16,7 @@ Real runs were on 32 cores at a load of 30 to 430.
 | 4.4 | Any cut excused an error of `MPI_Finalize` | **Restored** for cuts of under 1.5 s, with a doctored record. Longer ones were listed already, as `finished_job_fails_in_finalize` |
 | 4.5 | The audit's `lacks_its_peer` and `lacks_quorum` | The old checks were wrong: the promises name both errors. Each excuse now has four doctored records just outside its bounds |
 | 4.6 | A barrier in `other_calls_go_on` | **[Listed](bugs/invalid-call-fails-the-one-before.md)** |
-| 4.7 | The loss of an interface had 8 s for 5 | **Restored.** The longest stall of 90 runs was 3.3 s. The old stalls of up to 11.3 s were not seen, and not traced |
+| 4.7 | The loss of an interface had 8 s for 5 | **Not restored,** since it depends on load. 90 runs stalled for 3.3 s at most. Then one of three failed at 5 s on a crowded machine, and its message was not kept. On one busy core, one of six took 5.01 s. No trigger makes that repeat, and the promise is 10 s. The old 11.3 s was not seen, and not traced |
 | 4.8 | The 10 s ran from the second fault | Right where the first has a way round, and so owes no error. With none it took 14.9 s: **[listed](bugs/partition-hides-a-broken-link.md)** |
 | 4.9 | `so_at_the_worst_moment` went | Its link has a way round now, and its successor sweeps that moment. For a link with none, see 4.8 and 5.6 |
 | 4.10 | Short packets pass the simulator's queues | It hid a real bug, which was listed already, as `transpose_behind_short_queues_false_alarm`. The simulator still has no plain queue |
