@@ -1,9 +1,15 @@
 """The axes of the matrix, and the program of each cell."""
 
 import itertools
+import os
+import subprocess
 from dataclasses import dataclass
 
 from forms import BUFFERS, KINDS, Buffer
+
+GFORTRAN = os.environ.get("FC", "gfortran")
+# Such a compiler has faults that gfortran 12 has not.
+IS_RECENT = int(subprocess.check_output([GFORTRAN, "-dumpversion"]).split(b".")[0]) > 12
 
 BINDINGS = {
     "mpif.h": "implicit none\ninclude 'mpif.h'",
@@ -85,6 +91,8 @@ class Cell:
             self.form.split("_")[0],
             "bare" if has_plain_header or self.binding == "only" or self.form.startswith("addressed_") else "described",
         }
+        if IS_RECENT:
+            traits.add("recent")
         if "described" in traits and (self.binding == "mpif.h" or self.build == "by-hand" or "associated" in traits):
             traits.add("native")
         return traits | set(CALLS[self.call][0].split() if self.form in BUFFERS else ())

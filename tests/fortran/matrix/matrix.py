@@ -17,9 +17,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cells import FLAGS, Cell, all_cells
+from cells import FLAGS, GFORTRAN, Cell, all_cells
 
-GFORTRAN = os.environ.get("FC", "gfortran")
 THINGS = (Path(__file__).parent / "things.f90").read_text()
 # Shoal's two, and what gfortran says itself of a buffer that it cannot pass.
 REFUSALS = [
@@ -86,16 +85,17 @@ def main() -> int:
     parser.add_argument("prefix", type=Path, help="an installed tree")
     parser.add_argument("pattern", nargs="?", default="", help="a regular expression for form/binding/call/flags/build")
     parser.add_argument("--sample", type=int, help="only so many cells of each form, always the same")
+    parser.add_argument("--axes", type=int, default=1, help="sample each combination of so many leading axes, not each form")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--verbose", action="store_true", help="print every cell, as for comparing two trees")
     parser.add_argument("--source", action="store_true", help="print the first cell's program")
     arguments = parser.parse_args()
 
-    forms: dict[str, list[Cell]] = {}
+    groups: dict[tuple[str, ...], list[Cell]] = {}
     for cell in sorted(all_cells(), key=lambda cell: (cell.form, hashlib.sha256(str(cell).encode()).digest())):
         if re.search(arguments.pattern, str(cell)):
-            forms.setdefault(cell.form, []).append(cell)
-    cells = [cell for form in forms.values() for cell in form[: arguments.sample]]
+            groups.setdefault(tuple(str(cell).split("/")[: arguments.axes]), []).append(cell)
+    cells = [cell for group in groups.values() for cell in group[: arguments.sample]]
     if not cells:
         parser.error("no cell matches")
     if arguments.source:

@@ -9,6 +9,7 @@ use std::{env, fs, io};
 
 use tempfile::TempDir;
 
+use crate::code::{self, Code};
 use crate::procedure::Procedure;
 use crate::tree::{self, Call};
 
@@ -165,8 +166,9 @@ impl Compiler {
         }
         let left_out = ["-o", "-fdump-", "-fc-prototypes"];
         let mut translate = self.translation(descriptors, &left_out)?;
-        let Some(code) = output(translate.arg("-fdump-tree-original=stdout"))? else { return Ok(None) };
-        if Procedure::called_in(&code).next().is_none() {
+        let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
+        let procedures = || code.callees().filter_map(Procedure::named);
+        if procedures().next().is_none() {
             return Ok(Some(Vec::new()));
         }
 
@@ -178,8 +180,8 @@ impl Compiler {
             None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
             whole => whole,
         };
-        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default());
-        match Procedure::called_in(&code).find(|it| !seen.contains(it.specific_name)) {
+        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default(), code.unset_arrays());
+        match procedures().find(|it| !seen.contains(it.specific_name)) {
             None => Ok(Some(calls)),
             Some(unseen) => Err(io::Error::other(format!(
                 "gfortran fails to print the parse tree of {}, which calls {}. A labelled END IF or END SELECT in an included \

@@ -5,6 +5,7 @@
 //! It refuses a buffer that gfortran would pass wrongly where nothing could show that at run time, and any that it cannot read.
 
 mod buffer;
+mod code;
 mod compiler;
 mod procedure;
 mod scope;

@@ -19,9 +19,4 @@ impl Procedure {
         let name = Some(name.strip_prefix('p').unwrap_or(name)).filter(|name| name.starts_with("mpi"))?;
         ALL.iter().find(|it| it.specific_name == name)
     }
-
-    /// Those that are called in the code which gfortran has generated.
-    pub fn called_in(code: &str) -> impl Iterator<Item = &'static Self> {
-        code.lines().filter_map(|line| Self::named(line.trim_start().split_once(" (")?.0))
-    }
 }

@@ -16,10 +16,13 @@ pub struct Call {
     pub buffers: Vec<Result<Buffer, String>>,
     /// Whether the file has any statement such as `p => cells%depth`.
     pub may_point_to_parts: bool,
+    /// Whether a construct round it has a name that is [never set](crate::code::Code::unset_arrays). Any buffer may derive from that.
+    pub is_under_unset_name: bool,
 }
 
 #[derive(Default)]
-struct Reader {
+struct Reader<'a> {
+    unset_arrays: HashSet<&'a str>,
     scopes: Scopes,
     /// The one that is being declared.
     symbol: String,
@@ -29,8 +32,8 @@ struct Reader {
 }
 
 /// The calls, and the names of MPI's that are called. A program may have given such a name to a procedure of its own.
-pub fn read(tree: &str) -> (Vec<Call>, HashSet<&'static str>) {
-    let mut reader = Reader::default();
+pub fn read(tree: &str, unset_arrays: HashSet<&str>) -> (Vec<Call>, HashSet<&'static str>) {
+    let mut reader = Reader { unset_arrays, ..Reader::default() };
     for line in tree.lines() {
         reader.read(line);
     }
@@ -40,7 +43,7 @@ pub fn read(tree: &str) -> (Vec<Call>, HashSet<&'static str>) {
     (reader.calls, reader.seen)
 }
 
-impl Reader {
+impl Reader<'_> {
     fn read(&mut self, whole: &str) {
         let line = whole.trim_start_matches(|letter: char| letter == ' ' || letter.is_ascii_digit());
         let indent = whole.len() - line.len();
@@ -111,6 +114,7 @@ impl Reader {
             None => Ok(Buffer::default()),
         };
         let caller = self.scopes.0.iter().rev().find_map(|scope| scope.unit.clone()).unwrap_or_default().0;
+        let mut names = self.scopes.0.iter().flat_map(|scope| scope.selectors.keys());
         self.calls.push(Call {
             procedure,
             caller,
@@ -118,6 +122,7 @@ impl Reader {
             has_c_descriptors: declared.has("BIND"),
             buffers: procedure.buffers.iter().map(buffer).collect(),
             may_point_to_parts: false,
+            is_under_unset_name: names.any(|name| self.unset_arrays.contains(&**name)),
         });
     }
 }

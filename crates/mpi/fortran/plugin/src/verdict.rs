@@ -29,7 +29,12 @@ impl Call {
         let (is_bare, is_kept) = (!self.procedure.has_interface, self.procedure.keeps_addresses);
         let is_described_badly = !is_bare && version < FIRST_WITH_MENDED_DESCRIPTORS;
         let name = it.name.unwrap_or_default();
-        Some(if it.is_misplaced {
+        Some(if self.is_under_unset_name {
+            (
+                "since it never sets an associate name of this construct",
+                "Leave out the parentheses round the selector",
+            )
+        } else if it.is_misplaced {
             (
                 "a section of an array of character(:)",
                 "Pass its first element, or give the array a fixed length",
@@ -120,7 +125,7 @@ mod tests {
   CALL mpi_send_ts ((s:d))
   CALL mpi_send_ts (('salt'))
   CALL mpi_send_ts ((s:a))";
-        let (calls, _) = crate::tree::read(tree);
+        let (calls, _) = crate::tree::read(tree, Default::default());
         let errors = |version| calls.iter().flat_map(|it| it.errors(version)).count();
         assert_eq!([11, 12].map(errors), [3, 0]);
     }

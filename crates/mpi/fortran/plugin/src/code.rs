@@ -1,0 +1,76 @@
+//! Reads the code that gfortran has generated, as [`OPTION`] prints it.
+
+use std::collections::HashSet;
+
+use crate::syntax;
+
+/// With `uid`, each name ends in a number, as in `xD.4726`, which tells apart the variables of one name.
+pub const OPTION: &str = "-fdump-tree-original-uid=stdout";
+
+pub struct Code(pub String);
+
+impl Code {
+    /// The names of the subroutines that it calls.
+    pub fn callees(&self) -> impl Iterator<Item = &str> {
+        let heads = self.0.lines().filter_map(|line| line.trim_start().split_once(" ("));
+        heads.map(|(head, _)| match numbered(head) {
+            Some(((name, _), "")) => name,
+            _ => head,
+        })
+    }
+
+    /// The arrays whose descriptor is first set from itself, so that it describes whatever lay on the stack.
+    /// gfortran 16 does that for `associate (x => (cells%depth))`, and its parse tree has lost the parentheses.
+    pub fn unset_arrays(&self) -> HashSet<&str> {
+        let (mut untouched, mut unset) = (HashSet::new(), HashSet::new());
+        for line in self.0.lines().map(str::trim_start) {
+            if line.starts_with("struct array") {
+                untouched.extend(line.rsplit(' ').next().and_then(numbered).map(|(array, _)| array));
+            } else if let Some(((name, number), rest)) = numbered(line)
+                && untouched.remove(&(name, number))
+                && rest.contains(&format!(" = {name}D.{number}."))
+            {
+                unset.insert(name);
+            }
+        }
+        unset
+    }
+}
+
+/// The name at the start with its number, and the rest.
+fn numbered(text: &str) -> Option<((&str, &str), &str)> {
+    let (name, _) = syntax::name(text).0.split_once("D.")?;
+    let rest = &text[name.len() + "D.".len()..];
+    let (number, rest) = rest.split_at(rest.find(|letter: char| !letter.is_ascii_digit())?);
+    Some(((name, number), rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Code;
+
+    #[test]
+    fn a_call_is_refused_under_a_name_that_gfortran_16_never_sets() {
+        let tree = "procedure name = s
+  symtree: 'u' || symbol: 'u'
+    Array spec:(1 [0] AS_EXPLICIT 1 4 )
+  code:
+  ASSOCIATE  x = s:u(FULL)
+    CALL mpi_send_ts ((s:u(FULL)))
+  END ASSOCIATE
+  CALL mpi_send_ts ((s:u(FULL)))";
+        let errors = |first_statement| {
+            let code = Code(format!(
+                "struct array01_integer(kind=4) xD.26;
+                 struct array01_integer(kind=4) xD.27;
+                 {first_statement}
+                 xD.26.dimD.19[0].uboundD.11 = xD.26.dimD.19[0].uboundD.11 + (1 - xD.26.dimD.19[0].lboundD.10);"
+            ));
+            let (calls, _) = crate::tree::read(tree, code.unset_arrays());
+            calls.iter().flat_map(|it| it.errors(16)).count()
+        };
+        let statements =
+            ["xD.26 = parm.3D.63;", "xD.26.spanD.61 = 8;", "parm.3D.63.spanD.61 = 8;", "xD.27 = parm.3D.63;"];
+        assert_eq!(statements.map(errors), [0, 0, 1, 1]);
+    }
+}
