@@ -41,13 +41,20 @@ impl Code {
 fn numbered(text: &str) -> Option<((&str, &str), &str)> {
     let (name, _) = syntax::name(text).0.split_once("D.")?;
     let rest = &text[name.len() + "D.".len()..];
-    let (number, rest) = rest.split_at(rest.find(|letter: char| !letter.is_ascii_digit())?);
+    let (number, rest) =
+        rest.split_at(rest.find(|letter: char| !letter.is_ascii_digit()).unwrap_or(rest.len()));
     Some(((name, number), rest))
 }
 
 #[cfg(test)]
 mod tests {
     use super::Code;
+
+    #[test]
+    fn a_call_is_found_with_a_number_or_without_as_gfortran_11_prints_it() {
+        let code = Code("  mpi_sendD.4738 (0, &eD.4737);\n  mpi_recv (0, &eD.4737);".to_owned());
+        assert_eq!(code.callees().collect::<Vec<_>>(), ["mpi_send", "mpi_recv"]);
+    }
 
     #[test]
     fn a_call_is_refused_under_a_name_that_gfortran_16_never_sets() {
