@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `sizeof_wit
 
 **Test.** The cell `sizeof/mpif.h/kind` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`.
 
-**Cost.** An object file of the last release that calls `MPI_Sizeof` is refused once it is linked again, until it is compiled again. A finished binary runs as before.
+**Cost.** At first that also refused [object files of the last release](old-objects-sizeof-ends-the-job.md).

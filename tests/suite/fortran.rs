@@ -241,17 +241,47 @@ fn in_every_binding_one_sided_calls_take_sections_and_scalars() {
     }
 }
 
-/// Builds `kinds.F90` by a line of shell, in which `"$@"` has the sources and flags. Returns a function that runs one case.
-fn kinds(compile: &str, flags: &str) -> impl Fn(&str) -> Run + use<> {
+/// Builds a program by a line of shell, in which `"$@"` has the sources and flags. Returns a function that runs one case.
+fn built_by_shell(sources: &str, compile: &str, flags: &str) -> impl Fn(&str) -> Run + use<> {
     let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));
-    let sources = ["check.f90", "kinds.F90"].map(|file| repository().join("tests/fortran").join(file));
+    let sources = sources.split(' ').map(|file| repository().join("tests/fortran").join(file));
     let mut shell = Command::new("sh");
     shell.current_dir(&folder).env("PKG_CONFIG_PATH", prefix.join("lib/pkgconfig")).env("PREFIX", prefix);
     crate::output(shell.args(["-ec", compile, "sh"]).args(flags.split(' ')).args(sources));
     move |case| Program::at(folder.path().join("a.out")).job(case).layout("1x2").run()
 }
 
+fn kinds(compile: &str, flags: &str) -> impl Fn(&str) -> Run + use<> {
+    built_by_shell("check.f90 kinds.F90", compile, flags)
+}
+
 const MPIFORT: &str = r#""$PREFIX/bin/mpifort" "$@""#;
+const BY_HAND: &str = r#"gfortran "$@" -I"$PREFIX/include" $(pkg-config --libs mpi-fort)"#;
+
+#[test]
+fn mpi_sizeof_works_in_an_object_of_the_last_release_if_it_had_an_interface() {
+    let run = built_by_shell("released.f90", BY_HAND, "-w");
+    assert_eq!(run("sizeof").stdout, "8 2 32 20 12\n".repeat(2));
+    assert_refused(&run("bare_sizeof"), "MPI_Sizeof: a call without an interface");
+}
+
+#[test]
+fn todays_mpi_sizeof_without_an_interface_is_refused_whatever_its_data_look_like() {
+    for compile in [MPIFORT, BY_HAND] {
+        for flags in ["-DBINDING=mpi", "-DBINDING=mpi -O2 -flto", "-std=f2008", "-std=f2008 -O2 -flto"] {
+            let run = built_by_shell("bare_sizeof.F90", compile, flags)("");
+            assert_refused(&run, "MPI_Sizeof: a call without an interface");
+        }
+    }
+}
+
+#[test]
+fn the_widened_mpi_real_of_the_last_release_has_a_size_only_once_a_buffer_has_shown_it() {
+    let run = built_by_shell("released.f90", BY_HAND, "-w");
+    assert_refused(&run("size"), UNKNOWN_SIZE);
+    assert_eq!(run("size_after_a_buffer").stdout, "8\n8\n");
+    assert_eq!(run("pack_size").stdout, "8\n8\n");
+}
 
 #[track_caller]
 fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
@@ -309,9 +339,8 @@ fn so_it_does_with_the_flags_that_cmake_keeps() {
 
 #[test]
 fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
-    let compile = r#"gfortran "$@" -I"$PREFIX/include" $(pkg-config --libs mpi-fort)"#;
     for (_, binding) in &BINDINGS[1..] {
-        let run = kinds(compile, &format!("{binding} -fdefault-real-8"));
+        let run = kinds(BY_HAND, &format!("{binding} -fdefault-real-8"));
         run("sized").assert_passed();
         for case in ["default", "derived"] {
             assert_refused(&run(case), OTHER_SIZE);
@@ -319,7 +348,7 @@ fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
         for case in ["points", "padded"] {
             assert_refused(&run(case), UNKNOWN_SIZE);
         }
-        kinds(compile, binding)("padded").assert_passed();
+        kinds(BY_HAND, binding)("padded").assert_passed();
     }
 }
 

@@ -3,7 +3,7 @@
 
 void mpi_shoal_note_block(const char *name, const void *address);
 void mpi_shoal_note_flags(const void *address);
-void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_refuse_sizeof(void);
+void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
 /* Only the modules that are found without the plug-in have this block. See src/kinds.rs. */
@@ -16,9 +16,8 @@ static void unpack(void *array, void *copy) { mpi_shoal_unpack(array, copy); }
 __attribute__((weak, visibility("protected"), alias("pack"))) void *_gfortran_internal_pack(void *);
 __attribute__((weak, visibility("protected"), alias("unpack"))) void _gfortran_internal_unpack(void *, void *);
 
-/* An interface gives it another name. */
-__attribute__((weak, visibility("hidden"))) void mpi_sizeof_(void) { mpi_shoal_refuse_sizeof(); }
-__attribute__((weak, visibility("hidden"))) void pmpi_sizeof_(void) { mpi_shoal_refuse_sizeof(); }
+/* The plain mpif.h has this block, as does a file in which the plug-in has seen MPI_Sizeof without an interface. See src/intrinsic.rs. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
 
 #define NOTE(block) \
     extern char block[]; \
@@ -42,6 +41,8 @@ __attribute__((constructor(101))) static void note_blocks(void) {
     mpi_shoal_note_flags(&here);
     if (shoal_unknown_flags_)
         mpi_shoal_note_unknown_flags();
+    if (shoal_unknown_flags_ || shoal_bare_sizeof_)
+        mpi_shoal_note_bare_sizeof();
 
     /* Otherwise the compiler takes an alias for its target. */
     void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack};

@@ -4,7 +4,7 @@ use crate::procedure::Binding;
 use crate::table::{Constant, Table, prefixed};
 
 /// Added to the handle of a datatype whose Fortran type a compiler's flag has widened. See `src/kinds.rs`.
-pub const PROMOTED: i32 = 0x100;
+pub const PROMOTED: i32 = 0x120;
 
 /// Added instead if the type has more than 8 bytes. No handle is negative.
 pub const TOO_WIDE: i32 = PROMOTED * (1 - 15 * 15);

@@ -369,6 +369,8 @@ fn follow_recorded_flags(procedure: &Procedure, datatype: &str) -> String {
     let promotions: String = procedure.buffers().filter(is_described).map(promote).collect();
     if procedure.takes_descriptors() && !promotions.is_empty() {
         promotions
+    } else if procedure.name().starts_with("Pack_size") {
+        format!("recorded::assume_wide(&mut {datatype}_c[0]);")
     } else {
         format!("recorded::refuse_unseen(&{datatype}_c);")
     }

@@ -34,6 +34,9 @@ const SIZEOF: [&str; 6] = [
     "end interface",
 ];
 
+/// By this block, `blocks.c` sees that a program may call `MPI_Sizeof` without an interface.
+const BARE_SIZEOF: [&str; 2] = ["integer MPI_SHOAL_BARE", "common /shoal_bare_sizeof/ MPI_SHOAL_BARE"];
+
 pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
     let promotions = if has_interfaces { PROMOTIONS } else { PROMOTIONS_WITHOUT_DESCRIPTORS };
     let mut statements = Vec::from(REQUIREMENTS.map(String::from));
@@ -45,6 +48,8 @@ pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
         let needs_one = |it: &Procedure| it.takes_descriptors() && it.call.function.is_some();
         statements.extend(procedures(table, Binding::Mpi).filter(needs_one).flat_map(|it| interface(&it)));
         statements.extend(SIZEOF.map(String::from));
+    } else {
+        statements.extend(BARE_SIZEOF.map(String::from));
     }
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();

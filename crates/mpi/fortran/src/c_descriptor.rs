@@ -15,14 +15,32 @@ const MOST_DIMENSIONS: usize = 15;
 struct Head {
     first: Ref,
     element_bytes: usize,
-    _version: c_int,
+    version: c_int,
     rank: i8,
-    _attribute: i8,
+    attribute: i8,
     /// Those of numbers are the same as in its own descriptors.
     type_code: u8,
-    _kind: u8,
+    kind: u8,
     /// The lower bound, the extent, and the stride in bytes.
     dimensions: [[isize; 3]; 0],
+}
+
+/// Whether these bytes are as gfortran writes them for a dummy that is neither a pointer nor allocatable.
+pub unsafe fn is_well_formed(descriptor: Ref) -> bool {
+    const VERSION: c_int = 1;
+    const OTHER_ATTRIBUTE: i8 = 2;
+    // SAFETY: the caller's contract.
+    let head = unsafe { descriptor.cast::<Head>().read_unaligned() };
+    let number_bytes = usize::from(head.kind).next_power_of_two();
+    let is_sized_as_typed = match head.type_code {
+        0 => false,
+        1..section::COMPLEX => head.element_bytes == number_bytes,
+        section::COMPLEX => head.element_bytes == 2 * number_bytes,
+        _ => c_int::try_from(head.element_bytes).is_ok(),
+    };
+    (head.version, head.attribute) == (VERSION, OTHER_ATTRIBUTE)
+        && usize::try_from(head.rank).is_ok_and(|rank| rank <= MOST_DIMENSIONS)
+        && is_sized_as_typed
 }
 
 #[repr(C)]

@@ -1,8 +1,10 @@
 //! The procedures that are about Fortran itself, and call nothing in C.
 
 use std::ffi::c_int;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{NamedCall, Ref, c, read, refuse, report, write};
+use crate::{NamedCall, Ref, c, c_descriptor, read, refuse, report, write};
 
 type Status = [c_int; c::F_STATUS_SIZE as usize];
 
@@ -16,8 +18,8 @@ macro_rules! procedures {
     )*};
 }
 
-// The modules' two names, that of `mpif.h`, and those that programs linked with an earlier `blocks.c` call.
-procedures!(mpi_sizeof_cdesc pmpi_sizeof_cdesc mpi_sizeof_h mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
+// The modules' two names, and that of `mpif.h`.
+procedures!(mpi_sizeof_cdesc pmpi_sizeof_cdesc mpi_sizeof_h => |variable, size, ierror| {
     // SAFETY: the caller's contract.
     unsafe {
         // So a C descriptor starts. Unlike gfortran's own, it has the right length for every string.
@@ -27,10 +29,22 @@ procedures!(mpi_sizeof_cdesc pmpi_sizeof_cdesc mpi_sizeof_h mpi_sizeof_ pmpi_siz
     }
 });
 
-// `blocks.c` sends a call without an interface here.
-procedures!(mpi_shoal_refuse_sizeof => | | {
-    let _call = NamedCall::enter("MPI_Sizeof: ");
-    refuse("a call without an interface does not show the size; use mpi, with MPI_Sizeof in any list after only:, and compile again")
+/// Whether a file that was compiled with today's bindings may call `MPI_Sizeof` without an interface.
+static MAY_BE_BARE: AtomicBool = AtomicBool::new(false);
+
+// Called by `blocks.c`.
+procedures!(mpi_shoal_note_bare_sizeof => | | { MAY_BE_BARE.store(true, Relaxed) });
+
+// A call without an interface comes here with bare data. The modules of the last release gave these names a descriptor.
+procedures!(mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
+    // SAFETY: the caller's contract. Bare data may be shorter than a descriptor, and then the job ends either way.
+    unsafe {
+        if MAY_BE_BARE.load(Relaxed) || !c_descriptor::is_well_formed(variable) {
+            let _call = NamedCall::enter("MPI_Sizeof: ");
+            refuse("a call without an interface does not show the size; use mpi, with MPI_Sizeof in any list after only:, and compile again")
+        }
+        mpi_sizeof_cdesc(variable, size, ierror);
+    }
 });
 
 // The compiler cannot know that this does nothing to the buffer, and that is its whole use.

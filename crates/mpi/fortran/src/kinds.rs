@@ -10,7 +10,7 @@ use std::sync::{PoisonError, RwLock};
 
 use crate::handle::{self, FIRST_MADE, Handle};
 use crate::number::{self, Number};
-use crate::{Ref, c, refuse, section, sentinel};
+use crate::{Ref, c, recorded, refuse, section, sentinel};
 
 /// What a datatype is made of.
 #[derive(Clone, Copy, Default)]
@@ -68,22 +68,28 @@ fn parts(datatype: Handle) -> Parts {
     }
 }
 
-/// C's datatype for a promoted one. `generate/constants.rs` has the values.
+/// The datatype with reals of 8 bytes for one that a flag can widen.
 #[inline]
-fn meaning(datatype: Handle) -> Option<Handle> {
-    let wide = |offset| match datatype.wrapping_sub(offset) {
+pub fn widened(datatype: Handle) -> Option<Handle> {
+    match datatype {
         c::REAL | c::REAL4 | c::DOUBLE_PRECISION => Some(c::DOUBLE_PRECISION),
         c::COMPLEX | c::COMPLEX8 | c::DOUBLE_COMPLEX => Some(c::DOUBLE_COMPLEX),
         c::_2REAL | c::_2DOUBLE_PRECISION => Some(c::_2DOUBLE_PRECISION),
         _ => None,
-    };
+    }
+}
+
+/// C's datatype for a promoted one. `generate/constants.rs` has the values.
+#[inline]
+fn meaning(datatype: Handle) -> Option<Handle> {
+    let wide = |offset| widened(datatype.wrapping_sub(offset));
     if wide(handle::widen(c::TOO_WIDE)).is_some() {
         refuse(
             "a flag has widened reals beyond 8 bytes, and the library cannot tell which size MPI_REAL, MPI_DOUBLE_PRECISION \
              or their kin then mean; name the size, as in MPI_REAL8 or MPI_REAL16, or add -fdefault-double-8",
         );
     }
-    wide(c::PROMOTED)
+    wide(c::PROMOTED).or(wide(recorded::FORMERLY_PROMOTED))
 }
 
 /// Turns promoted datatypes into C's.

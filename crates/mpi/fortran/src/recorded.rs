@@ -2,6 +2,8 @@
 //!
 //! CMake built them so before there was a plug-in. Their `MPI_REAL` is not [promoted](crate::kinds), and the record does not say
 //! which routines have the flag. So only a buffer can show what that datatype means, and a call that has none is refused.
+//!
+//! The like goes for object files of the last release, whose promoted datatypes do not say whether reals have 8 bytes or 16.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +15,11 @@ use crate::{Ref, c, kinds, refuse, section};
 
 static IS_REAL_WIDE: AtomicBool = AtomicBool::new(false);
 static IS_REAL4_WIDE: AtomicBool = AtomicBool::new(false);
+
+/// What the last release added to a promoted datatype.
+pub const FORMERLY_PROMOTED: Handle = 0x100;
+/// Whether such a datatype has come with a buffer whose reals have 8 bytes.
+static IS_FORMER_SIZE_SHOWN: AtomicBool = AtomicBool::new(false);
 
 /// Called by `blocks.c`, with an address in its program or library.
 #[unsafe(no_mangle)]
@@ -39,13 +46,28 @@ fn may_be_wide(datatype: Handle) -> bool {
     }
 }
 
+#[inline]
+fn is_former(datatype: Handle) -> bool {
+    kinds::widened(datatype.wrapping_sub(FORMERLY_PROMOTED)).is_some()
+}
+
+/// For `MPI_Pack_size`, which need only give an upper bound. `MPI_Pack` refuses reals of 16 bytes.
+pub fn assume_wide(datatype: &mut Handle) {
+    if may_be_wide(*datatype) {
+        *datatype += c::PROMOTED;
+    }
+}
+
 /// Promotes such a datatype if its buffer has wide reals.
 #[inline]
 pub unsafe fn promote(datatypes: &mut [Handle], buffer: Ref) {
     for datatype in datatypes {
         // SAFETY: the caller's contract.
-        if may_be_wide(*datatype) && unsafe { section::number(buffer) } == Some(Number::Real(8)) {
+        let is_wide = || unsafe { section::number(buffer) } == Some(Number::Real(8));
+        if may_be_wide(*datatype) && is_wide() {
             *datatype += c::PROMOTED;
+        } else if is_former(*datatype) && is_wide() {
+            IS_FORMER_SIZE_SHOWN.store(true, Relaxed);
         }
     }
 }
@@ -53,6 +75,14 @@ pub unsafe fn promote(datatypes: &mut [Handle], buffer: Ref) {
 /// For datatypes that come with no descriptor.
 #[inline]
 pub fn refuse_unseen(datatypes: &[Handle]) {
+    // A promoted `MPI_DOUBLE_PRECISION` never has 8 bytes.
+    let is_double = |it: Handle| kinds::widened(it - FORMERLY_PROMOTED) == Some(it - FORMERLY_PROMOTED);
+    if datatypes.iter().any(|&it| is_former(it) && (is_double(it) || !IS_FORMER_SIZE_SHOWN.load(Relaxed))) {
+        refuse(
+            "a file was compiled with an earlier Shoal and -fdefault-real-8 or a like flag, and this call cannot tell \
+             which size MPI_REAL or its kin mean; compile it again",
+        );
+    }
     if datatypes.iter().copied().any(may_be_wide) {
         refuse(
             "a file was compiled with -fdefault-real-8 or a like flag but without Shoal's plug-in, so this call cannot tell \

@@ -38,6 +38,8 @@ pub struct Compiler {
     scratch: TempDir,
     /// The runs with these write the program's own modules, which hand them on to files that they may not suit.
     pub of_modules: Descriptors,
+    /// Whether the last translation calls `MPI_Sizeof` without an interface.
+    has_bare_sizeof: bool,
 }
 
 impl Compiler {
@@ -56,6 +58,7 @@ impl Compiler {
             bindings,
             scratch: scratch()?,
             of_modules: Descriptors::Native,
+            has_bare_sizeof: false,
         };
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
@@ -136,9 +139,13 @@ impl Compiler {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
+        if self.has_bare_sizeof {
+            // Optimising at link time would drop what is added to the assembly.
+            command.arg("-fno-lto");
+        }
         let status = command.status()?;
         if status.success() {
-            self.refer_to_plain_names(calls)?;
+            self.add_to_assembly(calls)?;
         }
         status
             .code()
@@ -147,9 +154,13 @@ impl Compiler {
     }
 
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
-    fn refer_to_plain_names(&self, calls: &[Call]) -> io::Result<()> {
+    /// And `blocks.c` looks for a block that marks a bare `MPI_Sizeof`.
+    fn add_to_assembly(&self, calls: &[Call]) -> io::Result<()> {
         let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
-        let lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
+        let mut lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
+        if self.has_bare_sizeof {
+            lines += "\t.comm\tshoal_bare_sizeof_,4,4\n";
+        }
         match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
             Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
             Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
@@ -160,13 +171,14 @@ impl Compiler {
     }
 
     /// The file's MPI calls with buffers. None if it does not compile.
-    pub fn calls(&self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
+    pub fn calls(&mut self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
         if self.last("-E").or(self.last("--help")).or(self.last("--version")).is_some() {
             return Ok(Some(Vec::new()));
         }
         let left_out = ["-o", "-fdump-", "-fc-prototypes"];
         let mut translate = self.translation(descriptors, &left_out)?;
         let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
+        self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
         let procedures = || code.callees().filter_map(Procedure::named);
         if procedures().next().is_none() {
             return Ok(Some(Vec::new()));
