@@ -74,3 +74,9 @@ fn under_hydra_an_exit_does_not_wait_for_ever_for_a_thread_that_has_crashed_in_a
     let run = job("exits_while_a_thread_crashes").out_of_turn(Duration::from_secs(30)).run_under_hydra(1);
     assert!(!run.status.success(), "{run}");
 }
+
+#[test]
+fn a_thread_with_32_kib_of_stack_can_run_a_whole_job() {
+    let run = Program::test("small_stack").job("").layout("2,1").run();
+    assert!(run.status.success() && run.stdout == "3\n3\n3\n", "{run}");
+}

@@ -189,3 +189,11 @@ pub const UNIT_PROBE_STACK_BYTES: usize = 256 << 10;
 
 /// It is lowered only if so many numbers below it stay free.
 pub const FREE_DESCRIPTORS: usize = 8;
+
+/// Where the descriptors of a provider of libfabric's start. It is beyond the shell's 255, and leaves room for `select`.
+pub const FIRST_PROVIDER_DESCRIPTOR: u64 = 512;
+/// How many of those that one step of its opening makes are checked later.
+pub const NOTED_PROVIDER_DESCRIPTORS: usize = 32;
+
+/// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
+pub const START_UP_STACK_BYTES: usize = 512 << 10;

@@ -72,7 +72,8 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     // Before there is a service thread, which would make it slow.
     request::favour_this_thread();
     // SAFETY: MPI forbids a program to race with its pending calls, and has it order its uses of a window.
-    let (job, world, alone) = raw::Job::join_unchecked(unsafe { shoal_os::RaceFreedom::assume() })?;
+    let join = || raw::Job::join_unchecked(unsafe { shoal_os::RaceFreedom::assume() });
+    let (job, world, alone) = shoal_os::exit::with_room_to_start(join)?;
     comm::predefine(world, alone);
     shoal_os::exit::exit_with_last_thread();
     shoal::progress::ending::set_errors_fatal(true);

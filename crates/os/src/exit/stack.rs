@@ -1,13 +1,14 @@
 //! Room for a signal handler. The stack that it is called on may be a few kilobytes, such as Rust's runtime gives each thread.
 
 use std::arch::naked_asm;
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::{mem, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::signals::{HALT, REQUESTS_TO_END};
-use crate::limits::SIGNAL_STACK_BYTES;
+use crate::limits::{SIGNAL_STACK_BYTES, START_UP_STACK_BYTES};
 
 struct Visit<'a> {
     work: &'a dyn Fn(),
@@ -46,6 +47,40 @@ pub fn with_room(work: &dyn Fn()) {
         let _ = munmap(start, SIGNAL_STACK_BYTES);
         set_mask(visit.mask);
     }
+}
+
+/// Runs start-up on a stack of its own, if the thread's is too small.
+pub fn with_room_to_start<T>(work: impl Fn() -> T) -> T {
+    extern "C" fn arrive(visit: &Visit) {
+        (visit.work)();
+    }
+    let outcome = Cell::new(None);
+    // The indirect call keeps the large frames of `work` out of this one.
+    let work: &dyn Fn() = &|| outcome.set(Some(Box::new(work())));
+    if bytes_left().is_some_and(|bytes| bytes < START_UP_STACK_BYTES) {
+        let mut room = Vec::<u128>::with_capacity(START_UP_STACK_BYTES / size_of::<u128>());
+        let top = room.spare_capacity_mut().as_mut_ptr_range().end;
+        // SAFETY: zeroes are a valid `stack_t`. The room is aligned, and outlasts the call.
+        unsafe { call_on(&Visit { work, stack: mem::zeroed(), mask: 0 }, arrive, top.cast()) };
+    } else {
+        std::hint::black_box(work)();
+    }
+    *outcome.take().expect("the work has returned")
+}
+
+/// None for the main thread, whose stack grows, and on a coroutine's stack.
+fn bytes_left() -> Option<usize> {
+    if rustix::thread::gettid() == rustix::process::getpid() {
+        return None;
+    }
+    let (mut attributes, mut start, mut bytes) = (mem::MaybeUninit::uninit(), ptr::null_mut(), 0);
+    // SAFETY: the attributes are used only once they have been filled in.
+    unsafe {
+        (libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) == 0).then_some(())?;
+        libc::pthread_attr_getstack(attributes.as_ptr(), &raw mut start, &raw mut bytes);
+        libc::pthread_attr_destroy(attributes.as_mut_ptr());
+    }
+    attributes.as_ptr().addr().checked_sub(start.addr()).filter(|&left| left <= bytes)
 }
 
 /// Runs `work`, which leaves for another stack. The frames of a halt's handler would then go over those on the signal stack.
