@@ -34,6 +34,15 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
     return real_send_tagged(ep, data, bytes, descriptor, to, tag, context);
 }
 
+/* The `cxi` provider has tags of 48 bits, and refuses to ignore any other. */
+static __typeof__(fi_trecv) *real_receive_tagged;
+static ssize_t receive_tagged(struct fid_ep *ep, void *room, size_t bytes, void *descriptor, fi_addr_t from,
+                              uint64_t tag, uint64_t ignored, void *context) {
+    if (has("has_short_tags") && (tag | ignored) >> 48)
+        return -FI_EINVAL;
+    return real_receive_tagged(ep, room, bytes, descriptor, from, tag, ignored, context);
+}
+
 static ssize_t (*real_refuse_to_cancel)(fid_t, void *);
 static ssize_t refuse_to_cancel(fid_t ep, void *context) {
     (void)ep, (void)context;
@@ -56,6 +65,7 @@ static int open_endpoint(struct fid_domain *domain, struct fi_info *info, struct
     if (code)
         return code;
     PATCH((*ep)->tagged, send, send_tagged);
+    PATCH((*ep)->tagged, recv, receive_tagged);
     /* As `ofi_rxm` behaves on verbs while long messages are arriving. */
     if (has("crashes_if_closed_while_receiving")) {
         PATCH((*ep)->ops, cancel, refuse_to_cancel);
@@ -98,8 +108,19 @@ static int open_fabric(struct fi_fabric_attr *attr, struct fid_fabric **fabric, 
     return code;
 }
 
+static __typeof__(fi_getinfo) *real_get_info;
+static int get_info(uint32_t version, const char *node, const char *service, uint64_t flags,
+                    const struct fi_info *hints, struct fi_info **list) {
+    int code = real_get_info(version, node, service, flags, hints, list);
+    for (struct fi_info *info = code ? NULL : *list; info; info = info->next)
+        info->ep_attr->mem_tag_format = 0xaaaaaaaaaaaa;
+    return code;
+}
+
 void *dlvsym(void *library, const char *name, const char *version) {
     void *symbol = ((__typeof__(dlvsym) *)dlsym(RTLD_NEXT, "dlvsym"))(library, name, version);
+    if (has("has_short_tags") && !strcmp(name, "fi_getinfo"))
+        return real_get_info = symbol, get_info;
     if (strcmp(name, "fi_fabric"))
         return symbol;
     real_open_fabric = symbol;

@@ -129,3 +129,15 @@ fn a_thread_at_the_limit_gets_no_higher_number_while_connections_are_made() {
 fn a_child_that_is_forked_while_connections_are_made_has_the_programs_limit() {
     passes_with_room_above_the_limit("12x1", "forks");
 }
+
+#[test]
+fn a_program_that_replaces_a_descriptor_as_a_file_is_opened_gets_none_of_its_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let own = folder.path().join("own");
+    std::fs::write(&own, "").unwrap();
+    let job = Program::test("usurper").job("races_with_an_open").layout("1x1");
+    let run = job.env("OWN", own.to_str().unwrap()).run();
+    let contents = [own.with_extension("tide"), own].map(|it| std::fs::read_to_string(it).unwrap());
+    assert_eq!(contents, ["tide", ""]);
+    run.assert_passed();
+}

@@ -165,6 +165,32 @@ fn an_endpoint_is_not_closed_while_it_receives() {
 }
 
 #[test]
+fn no_receive_names_bits_that_the_providers_tags_lack() {
+    for transport in ["auto:tcp", "auto:net;ofi_rxm"] {
+        passes_without_tcp(with_flaw(fabric("main_job", transport).layout("2x1"), "has_short_tags"));
+    }
+}
+
+/// Also returns what the program's own file holds afterwards.
+fn replace_descriptors(case: &str) -> (Run, Vec<u8>) {
+    let own = tempfile::NamedTempFile::new().unwrap();
+    let job = Program::test("usurper").job(case).layout("2x1").env("SHOAL_TRANSPORT", "ofi:tcp");
+    (job.env("OWN", own.path().to_str().unwrap()).run(), std::fs::read(own).unwrap())
+}
+
+#[test]
+fn the_provider_writes_to_no_file_that_the_program_puts_on_a_low_descriptor() {
+    let (run, written) = replace_descriptors("takes_low_numbers");
+    assert!(run.status.success() && written.is_empty(), "{written:?} {run}");
+}
+
+#[test]
+fn a_job_fails_if_it_has_replaced_a_descriptor_of_the_providers() {
+    let (run, _) = replace_descriptors("takes_the_providers_numbers");
+    assert!(!run.status.success() && run.stderr.contains("replaced a descriptor"), "{run}");
+}
+
+#[test]
 fn the_providers_sockets_stay_within_the_limit_on_files() {
     let run = passes_without_tcp(fabric("spare_files", "ofi:tcp").layout("1,30").open_files(128));
     assert!(!run.stderr.contains("shoal:"), "{run}");

@@ -11,7 +11,7 @@ use std::sync::{Mutex, OnceLock};
 
 use rustix::fs::{FallocateFlags, OFlags};
 use shoal::raw::Comm;
-use shoal_os::descriptor::{Checked, above_standard, close};
+use shoal_os::descriptor::{Checked, LOST, above_standard, close};
 use shoal_os::{MappedFile, Region};
 
 use crate::error::{Error, Result, fail};
@@ -31,6 +31,9 @@ pub struct Mode {
     pub sequential: bool,
     pub delete_on_close: bool,
 }
+
+/// How often a file is opened before a name that never leads to what was opened is an error.
+const OPENING_TRIES: usize = 100;
 
 pub struct Disk {
     file: Checked<fs::File>,
@@ -75,7 +78,16 @@ impl Disk {
                 fencing,
             })
         };
-        open().map_err(|cause| Error::of_system(&cause, "open", path))
+        // Until the descriptor has been moved, another thread can put a file of its own on that number.
+        // Or another process may just have renamed the file, so it is opened again.
+        for _ in 0..OPENING_TRIES {
+            let disk: Self = open().map_err(|cause| Error::of_system(&cause, "open", path))?;
+            let own = identity(&disk.metadata()?);
+            if fs::metadata(path).is_ok_and(|named| identity(&named) == own) {
+                return Ok(disk);
+            }
+        }
+        Err(Error::of_system(&io::Error::other(LOST), "open", path))
     }
 
     pub fn fence<'a>(&'a self, comm: &'a Comm) -> Fence<'a> {
@@ -129,7 +141,8 @@ impl Disk {
         }
         let reopen = || {
             let reopened = above_standard(|| fs::File::options().read(true).write(true).open(self.link()?));
-            reopened.map(Checked::keeping_locks).ok()
+            let identity_of = |it: &Checked<fs::File>| Some(identity(&it.get().ok()?.metadata().ok()?));
+            reopened.map(Checked::keeping_locks).ok().filter(|it| identity_of(it) == identity_of(&self.file))
         };
         let file =
             if self.is_readable { Some(&self.file) } else { self.mappable.get_or_init(reopen).as_ref() };

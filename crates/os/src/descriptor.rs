@@ -119,9 +119,9 @@ fn close_spare() {
 const MARK: OFlags = OFlags::APPEND;
 
 /// A device and an inode.
-type Identity = (u64, u64);
+pub(crate) type Identity = (u64, u64);
 
-fn identity(about: Stat) -> Identity {
+pub(crate) fn identity(about: Stat) -> Identity {
     (about.st_dev, about.st_ino)
 }
 

@@ -84,6 +84,9 @@ pub struct RxAttr {
 #[repr(C)]
 pub struct EpAttr {
     pub r#type: c_int,
+    _protocol: [u32; 2],
+    _sizes: Unused<5>,
+    pub mem_tag_format: u64,
 }
 
 #[repr(C)]

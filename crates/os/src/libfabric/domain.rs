@@ -10,9 +10,11 @@ use std::os::fd::{BorrowedFd, RawFd};
 use std::ptr::{self, null_mut};
 
 use super::abi::{self, Fid, Scratch};
+use super::descriptors::Descriptors;
 use super::library::keeping_signals;
 use super::{Error, Provider, check};
 use crate::Region;
+use crate::descriptor::LOST;
 
 /// The room for an endpoint's name: `FI_NAME_MAX`.
 pub const NAME_BYTES: usize = 64;
@@ -123,6 +125,9 @@ pub struct Domain<T> {
     domain: Object<abi::Domain>,
     fabric: Object<abi::Fabric>,
     wait_fd: Option<RawFd>,
+    descriptors: Descriptors,
+    /// The bits that the provider's tags have. `cxi` refuses a receive that would ignore any other.
+    tag_bits: u64,
     addresses: Vec<u64>,
     /// These two have a place for each operation. libfabric knows an operation by the address of its scratch.
     scratches: Box<[UnsafeCell<Scratch>]>,
@@ -136,6 +141,13 @@ unsafe impl<T: Send> Send for Domain<T> {}
 impl<T> Domain<T> {
     /// Opens a device, with room for so many `operations` at once and about so many `addresses`.
     pub fn open(provider: &Provider, operations: usize, addresses: usize) -> Result<Self, Error> {
+        let mut descriptors = Descriptors::default();
+        let mut domain = descriptors.made_by(|| Self::open_objects(provider, operations, addresses))?;
+        domain.descriptors = descriptors;
+        Ok(domain)
+    }
+
+    fn open_objects(provider: &Provider, operations: usize, addresses: usize) -> Result<Self, Error> {
         let info = provider.info.as_ptr();
         // SAFETY: each call gets open objects and valid attributes, and stores a new object if it succeeds.
         keeping_signals(|| unsafe {
@@ -162,6 +174,8 @@ impl<T> Domain<T> {
             let mut attr = abi::AvAttr { count: addresses, ..Default::default() };
             let av =
                 Object::open("fi_av_open", |new| ((*ops).av_open)(domain.0, &raw mut attr, new, null_mut()))?;
+            // A provider that gives no format has all 64.
+            let unused_tag_bits = (*(*info).ep_attr).mem_tag_format.leading_zeros() % u64::BITS;
             Ok(Self {
                 endpoints: Vec::new(),
                 av,
@@ -169,6 +183,8 @@ impl<T> Domain<T> {
                 domain,
                 fabric,
                 wait_fd: (fd >= 0).then_some(fd),
+                descriptors: Descriptors::default(),
+                tag_bits: u64::MAX >> unused_tag_bits,
                 addresses: Vec::new(),
                 scratches: (0..operations).map(|_| UnsafeCell::default()).collect(),
                 operations: (0..operations).map(|_| None).collect(),
@@ -187,7 +203,7 @@ impl<T> Domain<T> {
         let (info, domain, pool) = (provider.info.as_ptr(), self.domain.0, Region::sparse(pool_bytes));
         let (directions, key) = (abi::FI_SEND | abi::FI_RECV, self.endpoints.len() as u64 | 1 << 24);
         // SAFETY: as in `open`. The pool outlasts its registration.
-        keeping_signals(|| unsafe {
+        let open = || unsafe {
             (*(*info).tx_attr).tclass = class as u32;
             let has_reads = (*info).caps & abi::FI_RMA != 0;
             let access = directions | if has_reads { abi::FI_READ | abi::FI_REMOTE_READ } else { 0 };
@@ -220,7 +236,8 @@ impl<T> Domain<T> {
             check("fi_getname", ((*(*ep.0).cm).getname)(ep.0, name.0.as_mut_ptr(), &raw mut bytes))?;
             self.endpoints.push(Endpoint { ep, mr, pool, base });
             Ok(name.0)
-        })
+        };
+        self.descriptors.made_by(|| keeping_signals(open))
     }
 
     /// The memory from which an endpoint sends, and into which it receives.
@@ -307,6 +324,7 @@ impl<T> Domain<T> {
     ) -> Result<(), Error> {
         let Endpoint { ep, mr, pool, .. } = &self.endpoints[endpoint];
         let (ep, mr, start) = (ep.0, mr.0, pool.target(range.start, range.len()));
+        let ignored = !mask & self.tag_bits;
         // SAFETY: as in `send`.
         self.begin(
             "fi_trecv",
@@ -319,7 +337,7 @@ impl<T> Domain<T> {
                     (*mr).mem_desc,
                     abi::FI_ADDR_UNSPEC,
                     tag,
-                    !mask,
+                    ignored,
                     scratch,
                 )
             },
@@ -407,6 +425,8 @@ impl<T> Domain<T> {
 /// has begun is abandoned: it stays open for good, and keeps its memory.
 impl<T> Drop for Domain<T> {
     fn drop(&mut self) {
+        // The provider may have written to whatever the program has put there.
+        assert!(!self.descriptors.is_any_replaced(), "{LOST}");
         if !self.cancel_receives() {
             mem::forget((mem::take(&mut self.endpoints), mem::take(&mut self.scratches)));
             (self.av.0, self.cq.0, self.domain.0, self.fabric.0) =

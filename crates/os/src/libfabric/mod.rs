@@ -1,6 +1,7 @@
 //! libfabric, loaded at run time, so that a machine without it builds and runs Shoal all the same.
 
 mod abi;
+mod descriptors;
 mod domain;
 mod library;
 

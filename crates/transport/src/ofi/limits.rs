@@ -42,6 +42,10 @@ pub const LOCKED_BYTES: u64 = 8 << 20;
 
 /// How many sends of one lane may be incomplete. One stream may have half.
 pub const SENDS: usize = 64;
+/// How many operations an adapter's queue for one peer holds.
+pub const PEER_SENDS: usize = 15;
+/// The most that Shoal puts in all those queues: each send, and for each receive buffer a read and its acknowledgement.
+pub const ADAPTER_SENDS: usize = LANES.len() * SENDS + 2 * (LANES[0].receives + LANES[1].receives);
 
 /// The most *routes*, which are pairs of a peer and a lane, on which a process uses libfabric. A provider keeps a connection
 /// for each, so further ones get TCP.

@@ -10,7 +10,8 @@ use shoal_os::libfabric::{self, Library, Provider};
 
 use super::Device;
 use super::limits::{
-    CHECK_TIMEOUT, DRY_RUN_TIMEOUT, LANES, LOCKED_BYTES, PACKET_BYTES, PROVIDER_FILES, ROUTE_FILES, ROUTES,
+    ADAPTER_SENDS, CHECK_TIMEOUT, DRY_RUN_TIMEOUT, LANES, LOCKED_BYTES, PACKET_BYTES, PEER_SENDS,
+    PROVIDER_FILES, ROUTE_FILES, ROUTES,
 };
 
 /// The providers for RDMA adapters, in the order in which they are tried. `verbs` can drive some of the others' adapters too,
@@ -107,10 +108,12 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_OFI_RXM_USE_SRX", "1"),
         ("FI_OFI_RXM_MSG_RX_SIZE", "256"),
         // Each peer has a send queue, whose length plus one is rounded up to a power of two.
-        ("FI_OFI_RXM_MSG_TX_SIZE", "15"),
+        ("FI_OFI_RXM_MSG_TX_SIZE", &PEER_SENDS.to_string()),
         ("FI_OFI_RXM_RX_SIZE", "64"),
         ("FI_OFI_RXM_TX_SIZE", "256"),
-        ("FI_UNIVERSE_SIZE", "16"),
+        // The adapter's queue of completions gets room for so many full send queues, and overflowing it would break every connection.
+        // However many peers there are, Shoal has only so many operations. The factor is for completions that are yet to be read.
+        ("FI_UNIVERSE_SIZE", &(2 * ADAPTER_SENDS).div_ceil(PEER_SENDS).to_string()),
         // A message that finds no receive stays in its socket. `tcp` would allocate a buffer, and copy it once more.
         ("FI_TCP_MAX_SAVED", "0"),
         // In microseconds. Each step of a new connection would wait for up to 10 ms.
