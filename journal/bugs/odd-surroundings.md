@@ -31,9 +31,10 @@ With `MPI_Init` the program used 55 KiB of its thread's stack, and so crashed wi
 
 ## A hard limit on the size of files
 
-A node's shared memory then is one sparse System V segment, which can only be mapped whole. Two things follow, and both are still open.
+A node's shared memory then is one sparse System V segment, which can only be attached whole. Two things followed.
 
 - Under a `ulimit -v` of 4 GiB as well, two ranks could not use a single copy of their communicator ([test](../../tests/known/two_limits_leave_few_groups)).
-- `mlockall` fills the segment. Under that limit a lone rank had 1,098 MiB resident, and 7 with `MCL_ONFAULT` ([test](../../tests/known/mlockall_fills_shared_memory)). Without the limit the segment has 16 TiB, and that was not run.
+- `mlockall` fills the segment. Under that limit a lone rank had 1,098 MiB resident, and 7 with `MCL_ONFAULT`. Without the limit the segment has 16 TiB, and that was not run.
 
-No mend was tried. One needs either smaller rooms or a segment for each, which was rejected there.
+The second [is mended](mlockall-fills-shared-memory.md). That did not mend the first, since each process must still attach all of the segment once, and a larger one would fail programs that have used more of their limit by then.
+It needs either smaller rooms or a segment for each, which was rejected there.

@@ -80,3 +80,17 @@ fn a_thread_with_32_kib_of_stack_can_run_a_whole_job() {
     let run = Program::test("small_stack").job("").layout("2,1").run();
     assert!(run.status.success() && run.stdout == "3\n3\n3\n", "{run}");
 }
+
+/// The limit on address space keeps a failure to 1 GiB.
+#[test]
+fn mlockall_does_not_fill_a_nodes_shared_memory_under_a_limit_on_file_size() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root may lock so much");
+    }
+    let limits = format!("--fsize={} --as={}", 10u64 << 30, 4u64 << 30);
+    for when in ["before", "after"] {
+        let run = Program::test("locks_all_memory").job(when).layout("1x2").limits(&limits).run();
+        let small = run.stdout.lines().filter(|mib| mib.parse::<u32>().is_ok_and(|mib| mib < 256));
+        assert!(run.status.success() && small.count() == 2, "{run}");
+    }
+}

@@ -39,6 +39,7 @@ mod region;
 pub mod room;
 mod scatter;
 mod scope;
+pub mod segment;
 mod sibling;
 pub mod socket;
 mod splice;

@@ -84,7 +84,7 @@ impl Region {
 
     /// # Safety
     /// The range is a shared, writable mapping that nothing else will remove.
-    unsafe fn own_mapping(start: *mut std::ffi::c_void, bytes: usize) -> Self {
+    pub(crate) unsafe fn own_mapping(start: *mut std::ffi::c_void, bytes: usize) -> Self {
         // A core dump would fill in every page of a sparse file.
         // SAFETY: this advice does not change the contents.
         let _ = unsafe { mm::madvise(start, bytes, mm::Advice::LinuxDontDump) };

@@ -52,7 +52,7 @@ pub fn memory(ranks: usize) -> Finding {
 }
 
 /// A node's shared memory is a vast sparse file, of which every communicator has a part that it hardly
-/// touches. Under a hard limit on files, nearly all of it is a System V segment instead, which must be mapped
+/// touches. Under a hard limit on files, nearly all of it is a System V segment instead, which must be attached
 /// whole.
 pub fn mappings() -> Finding {
     let (file_bytes, mapped_bytes) = (getrlimit(Resource::Fsize).maximum, getrlimit(Resource::As).current);

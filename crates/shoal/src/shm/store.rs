@@ -2,7 +2,7 @@
 //!
 //! The *head* is always in the node's file, where tools can read it. The *body* and the segments follow it
 //! there, if the file may be vast. Segments then need never be reused. Under a hard limit on the size of
-//! files they lie in System V memory, which is no file. That must be mapped whole, so it is smaller, and
+//! files they lie in System V memory, which is no file. That must fit in the address space, so it is smaller, and
 //! segments that everybody has detached from are used again.
 
 use std::io;
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::descriptor::Checked;
+use shoal_os::segment::Segment;
 use shoal_os::{Region, quarantine};
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
@@ -65,7 +66,7 @@ pub struct Store {
 /// Where the body and the segments lie. Offsets are the same in both cases.
 enum Backing {
     File { bytes: u64 },
-    SystemV(Region),
+    SystemV(Segment),
 }
 
 impl Store {
@@ -153,9 +154,10 @@ impl Store {
     }
 
     fn take_vacancy(&self, footprint_bytes: usize) -> Option<u64> {
-        let Backing::SystemV(node_memory) = &self.backing else { return None };
+        let Backing::SystemV(_) = &self.backing else { return None };
         let key = |top: u64| Some(top as u32 as usize * PAGE_BYTES).filter(|&key| key > 0);
-        let pop = |top| Some(restacked(top, node_memory.word(key(top)? + NEXT_VACANCY).load(Relaxed)));
+        let page = |top| self.backing.map(&self.file, key(top)? as u64, PAGE_BYTES).ok();
+        let pop = |top| Some(restacked(top, page(top)?.word(NEXT_VACANCY).load(Relaxed)));
         // Acquires what `vacate` released.
         key(self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, pop).ok()?).map(|key| key as u64)
     }
@@ -207,11 +209,11 @@ impl Backing {
         let own = is_needed.then(new_segment).flatten();
         let offer = own.as_ref().map_or(IN_FILE, |(id, _)| u64::from(*id) + 1);
         Ok(match (choice.compare_exchange(0, offer, Relaxed, Relaxed), own) {
-            (Ok(_), Some((_, node_memory))) => Self::SystemV(node_memory.leak()),
+            (Ok(_), Some((_, node_memory))) => Self::SystemV(node_memory),
             (Ok(_) | Err(IN_FILE), _) => Self::File { bytes: file_bytes },
             (Err(chosen), own) => {
                 drop(own);
-                Self::SystemV(Region::attach((chosen - 1) as u32)?.leak())
+                Self::SystemV(Segment::attach((chosen - 1) as u32)?)
             }
         })
     }
@@ -222,19 +224,19 @@ impl Backing {
             Self::File { bytes: most } if end <= *most => {
                 file.through_copy(|file| Region::map(file, offset, bytes))?
             }
-            Self::SystemV(node_memory) if end <= node_memory.len() as u64 => {
-                Ok(node_memory.slice(offset as usize, bytes))
+            Self::SystemV(node_memory) if end <= node_memory.bytes() as u64 => {
+                node_memory.map(offset as usize, bytes)
             }
             _ => Err(file_size_limit()),
         }
     }
 }
 
-/// It leaves most of a limited address space to the program.
-fn new_segment() -> Option<(u32, Region)> {
+/// Each process maps all of it for a moment, when the program may have most of a limited address space.
+fn new_segment() -> Option<(u32, Segment)> {
     let bytes =
         getrlimit(Resource::As).current.map_or(SYSTEM_V_BYTES, |most| SYSTEM_V_BYTES.min(most as usize / 4));
-    Region::system_v(bytes.next_multiple_of(PAGE_BYTES)).ok()
+    Segment::new(bytes.next_multiple_of(PAGE_BYTES)).ok()
 }
 
 /// Makes the file as large as the hard limit allows, and returns its size. Passing the soft one would raise SIGXFSZ.
