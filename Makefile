@@ -28,7 +28,7 @@
 # make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
 # make rma-tests            MPICH's tests of one-sided calls, and those of OpenCoarrays
 # make solver-tests         the tests of Global Arrays, ScaLAPACK and MUMPS, from Debian's source packages
-# make fortran-matrix       every form of Fortran buffer, by binding, call, flags and build; CELLS=--help lists the options
+# make fortran-matrix       every form of Fortran buffer, by binding, call, flags and build, for 70 hours of processor time; CELLS=--help lists the options
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make hundred-faults       two models keep their digests while 100 nodes are lost and new ones join; about five minutes
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output

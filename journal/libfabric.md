@@ -120,6 +120,8 @@ The simulator charges TCP's costs for each message, so it cannot show that the c
 
 All nine tests of `make rdma-tests` passed on a release build of d0901e4a, in 10 minutes on a very busy machine (soft-RoCE between emulated guests).
 
+They passed again, in 7 minutes, with [the larger queue and the higher descriptors](#held-against-its-manual-and-source).
+
 ## What went wrong
 
 - **Closing an endpoint crashed ranks on verbs,** three times, on an overloaded machine. The one backtrace showed `ofi_rxm` answering a finished read, inside `fi_close`, on a connection that it had just freed.
@@ -136,3 +138,16 @@ All nine tests of `make rdma-tests` passed on a release build of d0901e4a, in 10
   With free cores the cut took 7.7 s, and at a lower load the other three passed. In a second starved run, three of four jobs met that first limit. On TCP, their pause and cut then took 10.5 and 11.5 s.
   No build with the longer limit has been run.
 - The members of the network's unit tests shared one directory, so one's word on its reach was another's advice on a path. They took detours with no fault, at times to rails that did not exist.
+
+## Held against its manual and source
+
+That is Debian's 1.17, and the `cxi` provider's receive.
+
+| What Shoal assumed | Finding |
+|---|---|
+| A receive may ignore all 64 bits of a tag | Not on `cxi`. [Mended](bugs/libfabric-short-tags.md) |
+| `FI_UNIVERSE_SIZE=16` serves 1,024 routes | It only sizes the adapter's queue of completions, to 256 + 16 x 15. Shoal has at most 172 operations in the send queues, whatever its peers, and `verbs` of 1.17 refuses a send for which that queue has no room. The value is now derived from that bound, with twice the room |
+| No thread reads the environment during `MPI_Init` | libfabric is configured only by `getenv`, but the list can be replaced safely. [Mended](bugs/start-up-frees-the-environment.md) |
+| An endpoint cannot be closed while it receives | `rxm_close_conn` closes a connection, and then handles its last completions. No call takes back a receive that has begun. So such a device must be abandoned with its memory, at most three times |
+| A provider's crash between nodes cannot be caught | [It stays open](../tests/known/provider_crashes_between_nodes). The provider runs in the rank, and reads every packet before Shoal can. A dry run between nodes would catch only a crash in its first messages |
+| Its ports cannot follow `SHOAL_PORTS` | Those of `tcp` could, by `FI_TCP_PORT_LOW_RANGE`. That is not set, since they would take ports that Shoal needs, and that provider is for tests |

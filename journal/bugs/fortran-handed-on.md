@@ -67,3 +67,6 @@ The 18 stripped ones were refused for `MPI_STATUSES_IGNORE`, with the remedy. No
 **The guesses are gone.** Three of them each let one program succeed with wrong data so that another, with the same bytes, could run: that a null is in place if a hidden library is
 among the callers, that a library which calls no MPI has no `MPI_IN_PLACE`, and that an offset inside the library's variables is no address. "No fix is possible" was wrong, since both programs can be refused,
 and the remedy is one flag at the link. So a null is never in place, and the walk of the stack is deleted. Five tests that demanded results from such libraries now demand the refusal.
+
+**`external MPI_IN_PLACE` was tried again,** since a library cannot hide a name that it does not define. gfortran 12 then refuses a file that passes both it and data to one routine, unless it has `-fallow-argument-mismatch`,
+and these libraries are the ones that are built without Shoal's flags. Any other name that an included file can declare is defined in each object, and so is hidden with the rest. The refusal stays.

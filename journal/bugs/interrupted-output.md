@@ -93,6 +93,14 @@ To lose a buffer is better than to write it twice, so the rehearsal is gone, wit
 **A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
 That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.
 
+**Reading the file back was tried, and failed.** A prototype wrote the buffer only if the file did not end in any start of it, which errs towards losing. It aborted at each of the 208 instructions of an `fflush`:
+
+| The program | Lost | Saved | Written twice |
+|---|---|---|---|
+| Only aborts | 0 | 208 | 0 |
+| Has written the same line before | 122 | 86 | 0 |
+| First adds a note to the file with `write`, as handlers do | 0 | 178 | 30 |
+
 **Still open.** [Runtimes that cannot be found](../unflushed-output.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).
 
 **The tests that the rehearsal changed** were read by somebody else, and are as strict. `saving.c` only has new names and new cases.

@@ -26,6 +26,8 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
     /* A process's first two addresses are its own. */
     bool is_damaged = (has("damages_middling_messages") && bytes > 500 && bytes < 1000) ||
                       (has("damages_messages_to_others") && to > 1);
+    if (has("crashes_between_nodes") && to > 1)
+        abort();
     if (is_damaged)
         ((char *)data)[bytes - 1] ^= 1;
     /* Even on a busy machine, the receiver of a check's last message is asleep by then. */

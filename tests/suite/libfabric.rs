@@ -171,6 +171,13 @@ fn no_receive_names_bits_that_the_providers_tags_lack() {
     }
 }
 
+#[test]
+fn start_up_frees_no_environment_that_another_thread_may_be_reading() {
+    let run =
+        Program::test("reads_environment").job("").layout("2x1").env("SHOAL_TRANSPORT", "ofi:tcp").run();
+    assert!(run.status.success(), "{run}");
+}
+
 /// Also returns what the program's own file holds afterwards.
 fn replace_descriptors(case: &str) -> (Run, Vec<u8>) {
     let own = tempfile::NamedTempFile::new().unwrap();

@@ -4,6 +4,8 @@ use std::ffi::{CStr, CString, c_char, c_void};
 use std::net::IpAddr;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{env, mem, slice};
 
 use super::abi::{self, Info};
@@ -46,17 +48,26 @@ pub(super) fn keeping_signals<T>(body: impl FnOnce() -> T) -> T {
     })
 }
 
+/// `setenv` may free the list that another thread's `getenv` is reading. This puts a new list in its place, and frees none.
+fn add_to_environment<'a>(variables: impl Iterator<Item = &'a (&'a str, String)>) {
+    unsafe extern "C" {
+        safe static environ: AtomicPtr<*mut c_char>;
+    }
+    let old = NonNull::new(environ.load(SeqCst));
+    // SAFETY: the list ends in a null pointer.
+    let kept = (0..).map_while(|index| NonNull::new(unsafe { old?.add(index).read() })).map(NonNull::as_ptr);
+    let added = variables.map(|(name, value)| format!("{name}={value}\0").leak().as_mut_ptr().cast());
+    let list: Vec<_> = kept.chain(added).chain([ptr::null_mut()]).collect();
+    environ.store(list.leak().as_mut_ptr(), SeqCst);
+}
+
 impl Library {
     /// Loads it, once. Providers can be configured only through the environment, so the first call sets those of the
     /// `variables` that are unset. The error is the dynamic linker's.
     pub fn load(variables: &[(&str, String)]) -> Result<&'static Self, String> {
         static LIBRARY: OnceLock<Result<Library, String>> = OnceLock::new();
         let load = || {
-            for (name, value) in variables.iter().filter(|(name, _)| env::var_os(name).is_none()) {
-                // SAFETY: Rust's own readers take the same lock. docs/rdma.md says that no other thread of the program may
-                // call `getenv` during start-up, as with other MPI libraries.
-                unsafe { env::set_var(name, value) };
-            }
+            add_to_environment(variables.iter().filter(|(name, _)| env::var_os(name).is_none()));
             keeping_signals(Self::open)
         };
         LIBRARY.get_or_init(load).as_ref().map_err(String::clone)
