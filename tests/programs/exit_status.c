@@ -2,13 +2,13 @@
  *
  * Ranks add up steps, and shrink when one is lost. The first of those left writes the sum after MPI_Finalize.
  * At STAGE, the rank does itself HARM: it raises that signal, or exits with the negative of it. VICTIMS is how many ranks do so.
- * A rank that stops is woken when the others have long given it up. With the harm IDLE it only waits, for a fault of the launcher's. */
+ * A rank that stops is woken when the others have long given it up. The harm CUT cuts its node off for good, and OUTAGE for 20 s. */
 #include "check.h"
 
 #include <mpi-ext.h>
 #include <signal.h>
 
-enum { STEPS = 20, IDLE = 100 };
+enum { STEPS = 20, CUT = 100, OUTAGE = 101 };
 
 static const char *stage = "";
 static int harm, victim;
@@ -17,19 +17,36 @@ static int is_victim(void) {
     return rank >= victim && rank < victim + (getenv("VICTIMS") ? atoi(getenv("VICTIMS")) : 1);
 }
 
+/* Only under launch_apart.sh. Each pair of ranks is then a node, with an address that a firewall can tell. */
+static void take_address(void) {
+    char address[32];
+    sprintf(address, "127.0.1.%d", 1 + rank / 2);
+    setenv("SHOAL_ADDRESS", address, 1);
+    setenv("SHOAL_NODE", address, 0);
+}
+
+static void cut_off(void) {
+    CHECK(getenv("OWN_NETWORK"), "this network is not the job's own");
+    setenv("LIMIT", harm == OUTAGE ? "timeout 20s;" : "", 1);
+    const char *command = "nft \"table ip cut { set node { type ipv4_addr; $LIMIT elements = { $SHOAL_ADDRESS }; };"
+                          "chain entry { type filter hook input priority 0;"
+                          "ip saddr @node ip daddr != @node drop; ip saddr != @node ip daddr @node drop; }; }\"";
+    CHECK(system(command) == 0, "no cut");
+}
+
 static void reach(const char *now) {
     if (strcmp(now, stage) != 0 || !is_victim())
         return;
     stage = "";
+    if (harm >= CUT)
+        cut_off();
     CHECK(write(1, "the fault strikes\n", 18) == 18, "no output");
     if (harm <= 0)
         exit(-harm);
     timer_t alarm_clock;
     timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT}, &alarm_clock);
     timer_settime(alarm_clock, 0, &(struct itimerspec){.it_value.tv_sec = 20}, NULL);
-    if (harm == IDLE)
-        sleep(4);
-    else
+    if (harm < CUT)
         raise(harm);
 }
 
@@ -59,7 +76,9 @@ int main(int argc, char **argv) {
     if (argc > 3)
         stage = argv[2], harm = atoi(argv[3]), victim = argc > 4 ? atoi(argv[4]) : 0;
     const char *launched_as = getenv("PMI_RANK") ? getenv("PMI_RANK") : getenv("PMIX_RANK");
-    rank = atoi(launched_as);
+    rank = launched_as ? atoi(launched_as) : 0;
+    if (getenv("OWN_NETWORK"))
+        take_address();
     reach("start");
     MPI_Init(&argc, &argv);
     MPI_Comm_size(WORLD, &size);
@@ -96,6 +115,7 @@ int main(int argc, char **argv) {
     /* On a busy machine the others may have been quicker than the alarm. */
     reach("finalize");
     reach("after");
-    FILE *result = place == 0 ? fopen(argv[1], "w") : NULL;
+    /* If both sides of a cut went on, the result would be there twice. */
+    FILE *result = place == 0 ? fopen(argv[1], "a") : NULL;
     return place == 0 && (!result || fprintf(result, "%d", sum) < 0 || fclose(result) != 0);
 }

@@ -1,4 +1,3 @@
 #!/bin/sh
-# Stays between the launcher and a rank.
-"$@"
-exit $?
+# Is the script in WRAPPER, since a test's arguments can hold no spaces.
+eval "$WRAPPER"

@@ -175,6 +175,12 @@ impl Job {
         self.finish(cluster.current_dir(repository()).args(words(command)).arg(&self.program), SLURM_RANKS)
     }
 
+    /// Runs in a network of its own, under one of the launchers of `tests/programs/launch_apart.sh`.
+    pub fn run_apart(&self, launcher: &str) -> Run {
+        let mut script = Command::new(repository().join("tests/programs/launch_apart.sh"));
+        self.finish(script.current_dir(repository()).arg(launcher).arg(&self.program), SLURM_RANKS)
+    }
+
     /// Runs with no launcher.
     pub fn run_alone(&self) -> Run {
         self.finish(&mut Command::new(&self.program), 1)

@@ -2,15 +2,19 @@
 //!
 //! Status 0 means that the result equals the reference. Under Shoal's own launchers, a job that has recovered has status 0.
 
-use shoal_tests::{Job, Run};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+use std::{panic, thread};
+
+use shoal_tests::Job;
 
 use crate::exit_status::Model;
 
-/// The first five are Shoal's. Each starts six ranks, on three nodes if it can.
+/// The first five are Shoal's. Each starts six ranks on three nodes.
 const LAUNCHERS: [&str; 7] = ["run", "machines", "respawn", "mpiexec", "sbatch", "hydra", "mpirun"];
 const STAGES: [&str; 5] = ["start", "step", "end", "finalize", "after"];
 /// With the number by which `exit_status.c` knows each.
-const HARMS: [(&str, i32); 3] = [("kill", 9), ("pause", 19), ("cut", 100)];
+const HARMS: [(&str, i32); 4] = [("kill", 9), ("pause", 19), ("cut", 100), ("outage", 101)];
 /// A rank, a node and the whole job.
 const VICTIMS: [usize; 3] = [1, 2, 6];
 
@@ -45,58 +49,42 @@ fn trials(launcher: &'static str) -> Vec<Trial> {
 impl Trial {
     fn can_be_staged(&self) -> bool {
         match self.harm.0 {
-            // Only links that `shoal run` emulates can be cut.
-            "cut" => ["run", "respawn"].contains(&self.launcher) && self.victims == 2,
+            "kill" => true,
             "pause" => self.victims < 6,
-            // No process ever calls Shoal, so nothing can tell `mpirun`.
-            _ => (self.launcher, self.stage, self.victims) != ("mpirun", "start", 6),
+            _ => self.victims == 2,
         }
     }
 
-    /// Returns the run of each machine.
-    fn launch(&self, job: Job) -> Vec<Run> {
-        let origin = if self.stage == "start" { "launch+" } else { "" };
-        let cut = if self.harm.0 == "cut" { format!("--fault cut:node=0@{origin}2s") } else { String::new() };
-        vec![match self.launcher {
-            "run" => job.layout("3x2").options(&cut).run(),
-            "machines" => return job.layout("1x2").run_on_machines(3),
-            "respawn" => job.layout("3x2").options(&cut).options("--respawn").run(),
-            "mpiexec" => {
-                job.run_under_slurm("salloc --quiet --no-kill --nodes=3 build/prefix/bin/mpiexec -ppn 2")
-            }
-            "sbatch" => job.run_under_slurm("sbatch --ntasks-per-node=2 examples/slurm/job.sbatch"),
-            "hydra" => job.run_under_tolerant_hydra(6),
-            _ => job.run_under_tolerant_open_mpi(6),
-        }]
-    }
-
-    fn check(&self) {
-        let model = Model::new(&format!("{} {}", self.stage, self.harm.1));
-        let job = model.job.clone().env("VICTIMS", &self.victims.to_string());
+    fn check(&self, adapt: fn(Job) -> Job) {
+        let (model, start) = (Model::new(&format!("{} {}", self.stage, self.harm.1)), Instant::now());
+        let job = adapt(model.job.clone()).env("VICTIMS", &self.victims.to_string());
         let job = job.env("SHOAL_STARTUP_DEADLINE", "25s").env("SHOAL_OUTAGE_DEADLINE", "10s");
-        let runs = self.launch(if self.recovers { job } else { job.env("FATAL", "1") });
-        let (has_succeeded, all) =
-            (runs.iter().all(|run| run.status.success()), String::from_iter(runs.iter().map(Run::to_string)));
-        assert!(all.contains("the fault strikes"), "{self:?} was not staged: {all}");
-        assert!(
-            runs.iter().all(|run| run.status.code() != Some(125)),
-            "{self:?} hangs or leaves something behind: {all}"
-        );
-        assert!(!has_succeeded || model.has_result(), "{self:?} has status 0 and no result: {all}");
-        let must_succeed = LAUNCHERS[..5].contains(&self.launcher)
+        let run = if self.recovers { job } else { job.env("FATAL", "1") }.run_apart(self.launcher);
+        println!("{self:?}: {} after {:.0?}", run.status, start.elapsed());
+        assert!(run.stdout.contains("the fault strikes"), "{self:?} was not staged: {run}");
+        assert!(run.status.code() != Some(125), "{self:?} hangs or leaves something behind: {run}");
+        assert!(!run.status.success() || model.has_result(), "{self:?} has status 0 and no result: {run}");
+        if LAUNCHERS[..5].contains(&self.launcher)
             && self.recovers
             && self.stage == "step"
-            && self.victims < 6;
-        assert!(has_succeeded || !must_succeed, "{self:?} has failed though it can recover: {all}");
+            && self.victims < 6
+        {
+            // The launcher of a machine that is cut off cannot hear of the recovery.
+            let is_unheard = self.harm.1 >= 100 && run.stdout.matches("a machine has status 0").count() == 2;
+            assert!(
+                model.has_result() && (run.status.success() || is_unheard),
+                "{self:?} has failed though it can recover: {run}"
+            );
+        }
     }
 }
 
-/// A node that is killed in a step, all ranks likewise, and the writer of the result at the last moment.
+/// A node that is killed or cut off in a step, all ranks killed there, and the writer of the result at the last moment.
 fn check_sample(launchers: &[&'static str]) {
-    let sample = [("step", 2), ("step", 6), ("after", 1)];
+    let sample = [("kill", "step", 2), ("outage", "step", 2), ("kill", "step", 6), ("kill", "after", 1)];
     for trial in launchers.iter().flat_map(|launcher| trials(launcher)) {
-        if trial.recovers && trial.harm.0 == "kill" && sample.contains(&(trial.stage, trial.victims)) {
-            trial.check();
+        if trial.recovers && sample.contains(&(trial.harm.0, trial.stage, trial.victims)) {
+            trial.check(|job| job);
         }
     }
 }
@@ -119,15 +107,18 @@ fn status_0_means_the_right_result_under_other_launchers() {
 #[test]
 #[ignore = "it takes minutes; run `make status-rule`"]
 fn status_0_means_the_right_result_after_every_fault() {
-    let failures = |launcher| {
-        trials(launcher)
-            .into_iter()
-            .filter(|it| std::panic::catch_unwind(|| it.check()).is_err())
-            .collect::<Vec<_>>()
+    /// They mostly sleep.
+    const JOBS_AT_ONCE: usize = 16;
+    let queue = Mutex::new(LAUNCHERS.into_iter().flat_map(trials));
+    let (next, failures) = (|| queue.lock().unwrap().next(), Mutex::new(Vec::new()));
+    let work = || {
+        while let Some(trial) = next() {
+            if panic::catch_unwind(|| trial.check(|job| job.out_of_turn(Duration::from_secs(150)))).is_err() {
+                failures.lock().unwrap().push(trial);
+            }
+        }
     };
-    let failures = LAUNCHERS
-        .map(|launcher| std::thread::spawn(move || failures(launcher)))
-        .map(|it| it.join().unwrap())
-        .concat();
+    thread::scope(|scope| (0..JOBS_AT_ONCE).for_each(|_| drop(scope.spawn(work))));
+    let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }

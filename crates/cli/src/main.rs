@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
-use shoal::init::node_monitor;
+use shoal::init::{node_monitor, rank_monitor};
 
 /// The exit status of a command that was given wrongly, or could not begin.
 const MISUSE: u8 = 2;
@@ -100,7 +100,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Guard => launch::guard().map(|()| 0),
         Command::Witness { detach: true, .. } => Ok(node_monitor::detach().map(|()| 0)?),
         Command::Witness { lever: Some(lever), process: Some(process), .. } => {
-            Ok(node_monitor::attend_the_end(process, lever).map(|()| 0)?)
+            Ok(rank_monitor::attend(process, lever).map(|()| 0)?)
         }
         Command::Witness { lever, .. } => Ok(node_monitor::attend(lever).map(|()| 0)?),
         Command::Trial => doctor::take_part().map(|()| 0),

@@ -38,7 +38,7 @@ pub fn page(table: &Table) -> String {
             "The standard ABI has {} functions. Shoal exports them all, and implements {}. Each of the other {} raises\n\
              `MPI_ERR_UNSUPPORTED_OPERATION`, with its name, through the error handler. In [some cases](unsupported.md#calls) it ends\n\
              the job instead. The tools interface only returns the code.\n\
-             It also exports `exit`, `__libc_start_main` and `__cxa_thread_atexit_impl`, so as to stop using the buffers of pending requests before any exit handler runs. Its `sigaction`, `signal` and `__sysv_signal` hide its own handler of SIGTERM and the like from the program. All call the C library's.",
+             It also exports `exit`, `__libc_start_main` and `__cxa_thread_atexit_impl`, so as to stop using the buffers of pending requests before any exit handler runs. Its `sigaction`, `signal` and `__sysv_signal` hide its own handler of SIGTERM and the like from the program. All call the C library's. Its `_exit` and `_Exit` tell the launcher how a process ends.",
             standard.len(),
             present.len(),
             absent.len()

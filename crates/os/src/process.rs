@@ -203,8 +203,10 @@ pub(crate) fn writer_timeout(usual: Duration) -> Duration {
 
 /// Ends the process without running exit handlers, which might call back into the library.
 pub fn exit_now(code: i32) -> ! {
-    // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(code) }
+    loop {
+        // SAFETY: it has no preconditions. It is bare because the library stands in for `_exit`.
+        unsafe { libc::syscall(libc::SYS_exit_group, code) };
+    }
 }
 
 /// This process and its ancestors, nearest first, by their names in `/proc`.

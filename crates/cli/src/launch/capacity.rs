@@ -87,7 +87,8 @@ pub fn shares(site: &Site) -> (Vec<Vec<Node>>, usize) {
     for &node in &site.own {
         let has_room = |share: &Vec<Node>| {
             let ranks = ranks(share) + site.layout.locals(node);
-            ranks <= PROXY_RANKS && files(ranks, share.len() + 1) <= room
+            // A program behind a wrapper takes one more, if there is room.
+            ranks <= PROXY_RANKS && files(ranks, share.len() + 1) + ranks <= room
         };
         match shares.last_mut() {
             Some(share) if has_room(share) => share.push(node),

@@ -16,6 +16,9 @@ pub const NODE_FILES: usize = shoal::control::ControlFiles::COUNT;
 /// Descriptors set aside for a proxy's or the supervisor's own use. They cover a proxy's first node.
 pub const RESERVED_FILES: usize = 32;
 
+/// How many of those it may need once the job runs, to look for processes or to respawn one.
+pub const LATER_FILES: u64 = 16;
+
 /// The caller's thread, the service thread and the heartbeat thread.
 pub const RANK_THREADS: usize = 3;
 

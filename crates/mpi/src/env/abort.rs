@@ -28,6 +28,9 @@ static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         // A program that calls none of the recovery functions has no use for one.
         exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
+        if exit::is_linked_with("libmpi") {
+            shoal::init::rank_monitor::watch_from_loading();
+        }
         exit::buffer_stdout_by_lines();
         shoal_os::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();
@@ -140,6 +143,18 @@ unsafe extern "C" fn __sysv_signal(number: i32, handler: usize) -> usize {
 #[unsafe(no_mangle)]
 extern "C" fn exit(status: std::ffi::c_int) -> ! {
     shoal_os::exit::exit(status)
+}
+
+/// Stands in for the C library's, so that the launcher learns how a process that has finalized ends.
+#[unsafe(no_mangle)]
+extern "C" fn _exit(status: c_int) -> ! {
+    ending::exit_at_once(status)
+}
+
+/// Likewise.
+#[unsafe(no_mangle)]
+extern "C" fn _Exit(status: c_int) -> ! {
+    ending::exit_at_once(status)
 }
 
 /// Stands in for the C library's, so that the same holds when `main` returns.

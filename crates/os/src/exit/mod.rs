@@ -8,6 +8,7 @@
 
 mod activity;
 mod attempt;
+mod broken_pipe;
 mod cpp;
 pub mod disguise;
 #[cfg(target_arch = "x86_64")]
@@ -44,10 +45,11 @@ use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
+pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
-pub use self::shield::{hide_crash, raise_shield};
+pub use self::shield::{hide_crash, is_linked_with, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::with_streams_of;
 pub use self::vigil::exit_with_last_thread;
@@ -122,6 +124,11 @@ pub fn register_exit_handler() {
     activity::prepare();
     // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
     REGISTERED.call_once(|| unsafe { _ = on_exit(handle, std::ptr::null_mut()) });
+}
+
+/// False before [`watch`], and in a child from `fork`.
+pub fn is_watched() -> bool {
+    own_watch().is_some()
 }
 
 fn own_watch() -> Option<&'static Watch> {

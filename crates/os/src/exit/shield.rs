@@ -49,14 +49,22 @@ pub fn hide_crash(is_hidden: bool) {
     }
 }
 
-fn is_wanted(library: &str, prefixes: &[&str]) -> bool {
-    let (mut is_linked, mut is_named) = (None, false);
+/// Whether the executable itself needs a library whose name starts with `library`.
+pub fn is_linked_with(library: &str) -> bool {
+    let mut is_linked = None;
+    // The executable comes first.
     objects::for_each(Listing::Locked, None, &mut |object| {
-        // The executable comes first.
-        is_linked.get_or_insert_with(|| object.needs(library));
+        _ = is_linked.get_or_insert_with(|| object.needs(library))
+    });
+    is_linked == Some(true)
+}
+
+fn is_wanted(library: &str, prefixes: &[&str]) -> bool {
+    let mut is_named = false;
+    objects::for_each(Listing::Locked, None, &mut |object| {
         is_named |= !object.is_named(library) && prefixes.iter().any(|prefix| object.has_name_like(prefix));
     });
-    is_linked == Some(true) && is_named
+    is_named && is_linked_with(library)
 }
 
 fn split() -> io::Result<()> {

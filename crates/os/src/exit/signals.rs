@@ -53,7 +53,7 @@ pub fn catch() {
     }
 }
 
-fn action_for(signal: c_int) -> libc::sigaction {
+pub(super) fn action_for(signal: c_int) -> libc::sigaction {
     // SAFETY: zeroes are a valid `sigaction`, and the call only fills it in.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();

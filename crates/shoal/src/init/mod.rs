@@ -31,8 +31,9 @@ mod limits;
 mod modex;
 mod node_leader;
 pub mod node_monitor;
-mod outlet;
+pub(crate) mod outlet;
 mod program;
+pub mod rank_monitor;
 mod records;
 mod sample;
 pub mod settings;
@@ -336,7 +337,9 @@ fn hand_over(
     processes: usize,
     is_needed: bool,
 ) {
-    let lever = Task::find(processes).filter(|task| task.hides_crashes).map(|task| task.lever);
+    let lever = Task::find(processes > 1)
+        .filter(|task| task.hides_crashes && (processes > 1 || is_needed))
+        .map(|task| task.lever);
     if !is_needed && lever.is_none() {
         return;
     }

@@ -8,22 +8,21 @@
 //!
 //! Where the launcher [might miss a crash](super::task), a monitor also tells it when no rank is left to do so.
 
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
-use std::os::unix::process::ExitStatusExt;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Command, Stdio};
 use std::{env, fs, io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open, test_kill_process};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
-use shoal_os::launch::{keep_from_children, status_of};
+use shoal_os::launch::keep_from_children;
 use shoal_os::unnoticed;
 use shoal_transport::control::Unheard;
 
 use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
-use super::task::{Lever, stat_field};
+use super::task::Lever;
 use super::{handover, outlet};
 
 /// Starts a node monitor, with whatever `hand_over` has sent on the socket that it is given.
@@ -36,26 +35,20 @@ pub(super) fn summon(
     start(own_command(), theirs, lever, None)
 }
 
-/// Starts a monitor of this process alone, whose crash no other rank would notice any more.
-pub(crate) fn summon_for_the_end(lever: Lever) -> io::Result<()> {
-    start(
-        own_command(),
-        pidfd_open(getpid(), PidfdFlags::empty())?,
-        Some(lever),
-        Some(format!("--process={}", getpid())),
-    )
-}
-
 /// Starts the node monitor of the library that `rank` has loaded, whose node waits on `socket`.
 pub(super) fn summon_for(rank: Pid, socket: OwnedFd) -> io::Result<()> {
     start(shoal_command(&rank.as_raw_nonzero().to_string(), None), socket, None, None)
 }
 
-fn own_command() -> Option<PathBuf> {
+pub(super) fn has_library(process: &str) -> bool {
+    shoal_command(process, None).is_some()
+}
+
+pub(super) fn own_command() -> Option<PathBuf> {
     shoal_command("self", Some((detach as fn() -> _) as usize))
 }
 
-fn start(
+pub(super) fn start(
     shoal: Option<PathBuf>,
     input: OwnedFd,
     lever: Option<Lever>,
@@ -130,7 +123,7 @@ pub fn attend(lever: Option<Lever>) -> io::Result<()> {
         }
     };
     if let Some(lever) = lever.filter(|_| is_job_lost) {
-        lever.pull();
+        lever.pull("no rank has outlived a crash");
     }
     Ok(())
 }
@@ -143,19 +136,6 @@ fn has_outlived_slurms_task() -> bool {
 fn release_output() -> io::Result<()> {
     let null = fs::File::create("/dev/null")?;
     Ok(dup2_stdout(&null).and(dup2_stderr(&null))?)
-}
-
-/// Waits for this process, whose pidfd is standard input, and fails the job if a signal kills it.
-pub fn attend_the_end(process: i32, lever: Lever) -> io::Result<()> {
-    let handle = io::stdin();
-    retry_on_intr(|| poll(&mut [PollFd::new(&handle, PollFlags::IN)], None))?;
-    // Until its parent has collected it, only `/proc` can tell.
-    let of_zombie =
-        Pid::from_raw(process).and_then(|pid| stat_field(pid, 52)?.parse().ok()).map(ExitStatus::from_raw);
-    if status_of(handle.as_fd()).or(of_zombie).is_some_and(|status| status.signal().is_some()) {
-        lever.pull();
-    }
-    Ok(())
 }
 
 fn has_ended_soon(pid: u32) -> bool {

@@ -5,12 +5,41 @@
 use std::fs::{self, File};
 use std::process::Stdio;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::Pid;
+use rustix::stdio::{stderr, stdout};
+
+use super::task::stat_field;
+
 /// Whether `stream` leaves by a pipe that is not `process`'s own. Those of ksh93 are sockets.
 pub(super) fn is_other_pipe(stream: u8, process: &str) -> bool {
     let own = file(&behind_filter(stream).unwrap_or_else(|| link("self", stream)));
     own.zip(file(&link(process, stream))).is_some_and(|(own, theirs)| {
         own != theirs && ["pipe:", "socket:"].iter().any(|it| own.starts_with(it))
     })
+}
+
+/// Whether a process has this one's output or errors for its input. The ends of a socket have different names, so any will do
+/// that a child of `shell` reads.
+pub(super) fn has_filter(shell: Pid) -> bool {
+    let own: Vec<_> = [1, 2].into_iter().filter_map(|stream| file(&link("self", stream))).collect();
+    let is_socket = |file: &String| file.starts_with("socket:");
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).any(
+        |pid| match file(&link(&pid.to_string(), 0)) {
+            Some(input) if is_socket(&input) => {
+                own.iter().any(is_socket) && stat_field(pid, 4) == Some(shell.to_string())
+            }
+            input => input.is_some_and(|input| input.starts_with("pipe:") && own.contains(&input)),
+        },
+    )
+}
+
+/// Whether the reader of this process's output or errors has left, as `head` does. A SIGPIPE is then the wrapper's own choice.
+pub(crate) fn has_lost_reader() -> bool {
+    let mut streams = [stdout(), stderr()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
+    let _ = poll(&mut streams, Some(&Timespec::default()));
+    streams.iter().any(|stream| stream.revents().intersects(PollFlags::ERR | PollFlags::HUP))
 }
 
 /// What a child needs to keep the outlet of `stream` open.

@@ -10,9 +10,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use shoal_os::process::lineage;
 
 use super::limits::FAILURE_GRACE;
-use super::outlet;
+use super::{node_monitor, outlet};
+use crate::progress::report;
 
 const DAEMONS: [&str; 4] = ["slurmstepd", "hydra_pmi_proxy", "prterun", "prted"];
+const SHIELD: &str = "shoal-shield";
 
 /// A task whose launcher might miss a failure of this process.
 #[derive(Clone, Copy)]
@@ -31,36 +33,45 @@ pub struct Lever {
     /// This tells the process from a later one with its number.
     birth: u64,
     signal: Signal,
+    /// Whether only a filter counts as hiding a failure, and not a parent that reads the pipe itself, as `ctest` does.
+    needs_filter: bool,
 }
 
 impl Task {
-    /// `None` if the launcher sees for itself how this process ends, in a job of so many `processes`.
-    pub fn find(processes: usize) -> Option<Self> {
-        let name = |process: &str| fs::read_to_string(format!("/proc/{process}/comm")).unwrap_or_default();
+    /// `None` if the launcher sees for itself how this process ends.
+    ///
+    /// Unless the process is known to be one of several ranks, it may be but one of many things that its task runs.
+    pub fn find(has_siblings: bool) -> Option<Self> {
         let mut generations = lineage().zip(lineage().skip(1));
-        let (task, daemon) = generations.find(|(_, parent)| DAEMONS.contains(&name(parent).trim()))?;
-        // A sole task may be an interactive shell, or run a suite of tests.
-        let is_wrapper = processes > 1 && task != "self" && name(&task).trim() != "shoal-shield";
-        if !is_of_this_rank(&task) {
+        let (task, daemon) = generations.find(|(_, parent)| DAEMONS.contains(&&*name(parent)))?;
+        let is_wrapper = task != "self" && name(&task) != SHIELD;
+        let (is_piped, needs_filter) = (is_wrapper && is_piped_within(&task), is_wrapper && !has_siblings);
+        if !is_of_this_rank(&task) || needs_filter && (!is_piped || is_incidental(&task, &daemon)) {
             None
-        } else if may_overlook_signals(&daemon, name(&daemon).trim()) {
+        } else if may_overlook_signals(&daemon) {
             // In that mode it overlooks `PMIx_Abort` too.
-            Some(Self { lever: Lever::new(&daemon, Signal::TERM)?, is_wrapper, hides_crashes: true })
+            let lever = Lever::new(&daemon, Signal::TERM, needs_filter)?;
+            Some(Self { lever, is_wrapper, hides_crashes: true })
         } else {
-            let lever = Lever::new(&task, Signal::KILL).filter(|_| is_wrapper)?;
-            Some(Self { lever, is_wrapper, hides_crashes: is_piped_within(&task) })
+            let lever = Lever::new(&task, Signal::KILL, needs_filter).filter(|_| is_wrapper)?;
+            Some(Self { lever, is_wrapper, hides_crashes: is_piped })
         }
     }
 }
 
 impl Lever {
-    fn new(process: &str, signal: Signal) -> Option<Self> {
+    fn new(process: &str, signal: Signal, needs_filter: bool) -> Option<Self> {
         let process = Pid::from_raw(process.parse().ok()?)?;
-        Some(Self { process, birth: birth(process)?, signal })
+        Some(Self { process, birth: birth(process)?, signal, needs_filter })
     }
 
     /// The launcher may then kill the other ranks, so they get a moment first.
-    pub(crate) fn pull(self) {
+    pub(crate) fn pull(self, reason: &str) {
+        if birth(self.process) != Some(self.birth) || self.needs_filter && !outlet::has_filter(self.process) {
+            return;
+        }
+        let victim = name(&self.process.to_string());
+        report(&format!("{reason}, which the launcher might miss; ending `{victim}`"));
         thread::sleep(FAILURE_GRACE);
         if birth(self.process) == Some(self.birth) {
             let _ = kill_process(self.process, self.signal);
@@ -71,7 +82,7 @@ impl Lever {
 
     /// As a word of a command.
     pub(super) fn word(self) -> String {
-        format!("{}:{}:{}", self.process, self.birth, self.signal.as_raw())
+        format!("{}:{}:{}:{}", self.process, self.birth, self.signal.as_raw(), self.needs_filter)
     }
 }
 
@@ -85,6 +96,7 @@ impl FromStr for Lever {
                 process: Pid::from_raw(numbers.next()?.parse().ok().filter(|&pid| pid > 0)?)?,
                 birth: numbers.next()?.parse().ok()?,
                 signal: Signal::from_named_raw(numbers.next()?.parse().ok()?)?,
+                needs_filter: numbers.next()?.parse().ok()?,
             })
         };
         read().ok_or("only the library can start a witness")
@@ -92,17 +104,29 @@ impl FromStr for Lever {
 }
 
 /// Only `mpirun` itself shows its options, and not its daemon on another node. A daemon that serves other jobs too is left alone.
-fn may_overlook_signals(daemon: &str, name: &str) -> bool {
+fn may_overlook_signals(daemon: &str) -> bool {
     let asks_for_it = |file| {
         let words = fs::read(format!("/proc/{daemon}/{file}")).unwrap_or_default();
         let words = String::from_utf8_lossy(&words).to_lowercase();
         ["recoverable", "enable-recovery", "continuous", "with-ft"].iter().any(|it| words.contains(it))
     };
-    match name {
+    match &*name(daemon) {
         "prterun" => ["cmdline", "environ"].into_iter().any(asks_for_it),
         "prted" => env::var("PMIX_NAMESPACE").is_ok_and(|job| job.starts_with("prterun-")),
         _ => false,
     }
+}
+
+/// Whether this process was run by a batch script, at a terminal or by an MPI program, and so is not what was launched.
+fn is_incidental(task: &str, daemon: &str) -> bool {
+    let mut wrappers = lineage().skip(1).take_while(|process| process != daemon);
+    name(daemon) == "slurmstepd" && env::var_os("SLURM_STEP_ID").is_none()
+        || fs::read_link(format!("/proc/{task}/fd/0")).is_ok_and(|input| input.starts_with("/dev/pts"))
+        || wrappers.any(|process| node_monitor::has_library(&process))
+}
+
+fn name(process: &str) -> String {
+    fs::read_to_string(format!("/proc/{process}/comm")).unwrap_or_default().trim().into()
 }
 
 fn is_piped_within(task: &str) -> bool {

@@ -13,6 +13,7 @@ use std::{env, io, thread};
 
 use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
+use rustix::process::Signal;
 use shoal_engine::{Membership, Process};
 use shoal_os::exit;
 use shoal_os::process::{exit_now, extend_writer_timeout};
@@ -28,7 +29,7 @@ use super::membership::Standing;
 use super::{Runtime, report};
 use crate::init::settings::{Join, Settings};
 use crate::init::task::Task;
-use crate::init::{holder, node_monitor};
+use crate::init::{holder, outlet, rank_monitor};
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -101,7 +102,7 @@ pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, proc
         processes,
         launcher,
         status_channel,
-        task: Task::find(processes),
+        task: Task::find(processes > 1),
     });
     tell(Status::Joined(process));
     exit::watch(on_exit, on_fatal_signal);
@@ -118,6 +119,26 @@ fn tell_of_ending(status: u8) {
     if HAS_FINALIZED.load(Relaxed) {
         tell(Status::Ending(status));
     }
+}
+
+/// A wrapper that reads only the first lines, as by `head`, has made no failure.
+fn on_broken_pipe() {
+    tell_of_ending(if outlet::has_lost_reader() { 0 } else { 128 + Signal::PIPE.as_raw() as u8 });
+}
+
+/// Stands in for `_exit`, which runs no exit handler.
+pub fn exit_at_once(status: i32) -> ! {
+    if !exit::is_watched() || !HAS_FINALIZED.load(Relaxed) {
+        exit_now(status)
+    }
+    // The caller may be a signal handler.
+    exit::abandon_heap();
+    tell_of_ending(status as u8);
+    if MUST_EXIT_WITH_FAILURE.load(Relaxed) {
+        fail_wrapper();
+        exit_now(abort_status(status))
+    }
+    exit_now(if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { status })
 }
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
@@ -185,9 +206,9 @@ pub(crate) fn prepare_to_finalize(runtime: &Runtime) {
     if let Some(task) = MEMBER.get().and_then(|member| member.task).filter(|task| task.hides_crashes)
         && speaks_for_the_job(runtime)
     {
-        // A program that uses the Rust API has no installed tree to start it from.
-        let _ = node_monitor::summon_for_the_end(task.lever);
+        rank_monitor::watch_the_end(task.lever);
     }
+    rank_monitor::dismiss();
 }
 
 /// A process that was left out does not, and nor does an idle spare.
@@ -234,6 +255,9 @@ fn list_excused(excused: &[Process], launched: usize) {
 /// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
 pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
+    if MEMBER.get().is_some_and(|member| member.status_channel.is_some()) {
+        exit::watch_broken_pipes(on_broken_pipe);
+    }
     let Some(pmi) = pmi else { return };
     let is_shoal_run = MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal);
     if is_evicted && is_shoal_run {
@@ -257,12 +281,16 @@ pub fn leave(status: i32) -> ! {
     if HAS_FOREIGN_LAUNCHER.load(Relaxed) {
         thread::sleep(RELAY_TIME);
     }
-    if let Some(wrapper) =
-        MEMBER.get().and_then(Member::wrapper).filter(|_| MUST_EXIT_WITH_FAILURE.load(Relaxed))
-    {
-        wrapper.lever.pull();
+    if MUST_EXIT_WITH_FAILURE.load(Relaxed) {
+        fail_wrapper();
     }
     exit_now(status)
+}
+
+fn fail_wrapper() {
+    if let Some(wrapper) = MEMBER.get().and_then(Member::wrapper) {
+        wrapper.lever.pull("MPI_Finalize has failed");
+    }
 }
 
 /// This process's part in an abort, once it has told whom it can. It does not use the engine. If it

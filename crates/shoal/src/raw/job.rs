@@ -39,6 +39,7 @@ impl Job {
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
+        init::rank_monitor::watch_startup();
         let settings =
             Settings::from_env().inspect_err(|_| init::defer_to_rank_0()).map_err(Error::startup)?;
         let joined = init::join(&settings);
@@ -74,6 +75,9 @@ impl Job {
             calibrated.transpose().map_err(Error::startup)?;
         }
         runtime.with_launcher(|pmi| pmi.end_startup()).transpose().map_err(Error::startup)?;
+        if directory.size() > 1 {
+            init::rank_monitor::dismiss();
+        }
         // A node's leader has just freed every node's record.
         shoal_os::process::trim_heap();
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());

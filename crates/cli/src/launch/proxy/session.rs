@@ -146,7 +146,7 @@ impl Session {
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {
                     if let Some(wrapped) = &mut self.wrapped {
-                        wrapped.last_word = Some(status);
+                        wrapped.last_word = wrapped.last_word.max(Some(status));
                     }
                 }
                 Action::Abort(code) => {
