@@ -7,6 +7,6 @@ Case: `handled_signal_kills_idle_spares`. Found by a model that wrote none of th
 **Cause.** A spare is still inside `MPI_Init`, and programs set their handlers after that.
 
 **Fix.** While it is idle, a spare ignores SIGUSR1, SIGUSR2, SIGALRM and the real-time signals, unless it has a handler.
-Requests to end still end it. Otherwise a machine with only spares could not be stopped, and a spare would take the place of ranks that had ended as they were asked to.
+Requests to end have [a fix of their own](sigterm-killed-idle-spares.md).
 
 **Test.** `an_idle_spare_outlives_a_signal_that_the_ranks_handle`, in `tests/suite/spares.rs`. It fails without the fix.

@@ -15,6 +15,6 @@ and the network namespace. The check of the peer's user has gone, since nobody w
 **Test.** `nothing_from_a_stranger_who_knows_the_name_is_queued` in `doorbell.rs`, and
 `a_stranger_who_knows_the_name_can_queue_neither_a_call_nor_a_file` in `meeting.rs`.
 
-**Cost.** One more HMAC for each ring of a doorbell (not measured). A sandbox that has no socket filters is not protected.
+**Cost.** One more HMAC for each ring of a doorbell (not measured). A sandbox that has no socket filters has [another guard](sandbox-left-sockets-open.md).
 
 **Attacked.** A second reader read the fix and ran its case again, and found nothing. No variant was tried.

@@ -38,4 +38,7 @@ Four ranks ran under `shoal run`, on two `--machines`, under Hydra behind a wrap
 Given the PID of any rank, or of any process above one, the tool named the right rank and no other (measured). Ranks that were already in `MPI_Finalize` were not named.
 A paused node outside the stalled group came at the end of the verdict. Under Hydra a rank that forks twice is no longer below `mpiexec`, so only a rank's PID finds that job. By reading, that was so before.
 
-Without a PID the tool still misses its five seconds among very many descriptors, which is [a known issue](../../tests/known/status_searches_every_descriptor/README.md). No mend was tried.
+## Without a PID
+
+Among 1.5 million descriptors the tool took up to 11 s (the case `status_searches_every_descriptor`). It now reads 64 of a process's descriptors, and the rest only if that has a job's directory mapped.
+`without_a_pid_it_does_not_read_every_descriptor` fails without that.

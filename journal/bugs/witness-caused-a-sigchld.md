@@ -8,6 +8,6 @@ Cases: `finalize_sends_the_program_a_sigchld`.
 
 **Cause.** A witness was started through an ordinary child of the rank.
 
-**Fix.** A child that has no exit signal stands in between. By reading, the holder of Hydra's `-disable-auto-cleanup` still causes the signal.
+**Fix.** A child that has no exit signal stands in between. The holder of Hydra's `-disable-auto-cleanup` caused the signal too, and is started in the same way.
 
 **Test.** `finalizing_sends_no_sigchld` in [witnesses.rs](../../tests/suite/witnesses.rs).

@@ -2,13 +2,16 @@
  *
  * Ranks add up steps, and shrink when one is lost. The first of those left writes the sum after MPI_Finalize.
  * At STAGE, the rank does itself HARM: it raises that signal, or exits with the negative of it. VICTIMS is how many ranks do so.
- * A rank that stops is woken when the others have long given it up. The harm CUT cuts its node off for good, and OUTAGE for 20 s. */
+ * A rank that stops is woken when the others have long given it up. The harm FREEZE stops it for good.
+ * CUT cuts its node off for good, and OUTAGE for 20 s. */
 #include "check.h"
 
+#include <arpa/inet.h>
 #include <mpi-ext.h>
 #include <signal.h>
+#include <sys/syscall.h>
 
-enum { STEPS = 20, CUT = 100, OUTAGE = 101 };
+enum { STEPS = 20, FREEZE = 99, CUT = 100, OUTAGE = 101 };
 
 static const char *stage = "";
 static int harm, victim;
@@ -23,6 +26,16 @@ static void take_address(void) {
     sprintf(address, "127.0.1.%d", 1 + rank / 2);
     setenv("SHOAL_ADDRESS", address, 1);
     setenv("SHOAL_NODE", address, 0);
+}
+
+/* A host's connections come from its own address. On loopback they would all come from 127.0.0.1, and pass the cut. */
+int connect_from_own_address(int socket, const struct sockaddr_in *peer, socklen_t bytes) __asm__("connect");
+int connect_from_own_address(int socket, const struct sockaddr_in *peer, socklen_t bytes) {
+    if (getenv("OWN_NETWORK") && peer->sin_family == AF_INET && ntohl(peer->sin_addr.s_addr) >> 8 == 0x7f0001) {
+        struct sockaddr_in own = {.sin_family = AF_INET, .sin_addr.s_addr = inet_addr(getenv("SHOAL_ADDRESS"))};
+        bind(socket, (struct sockaddr *)&own, sizeof own);
+    }
+    return syscall(SYS_connect, socket, peer, bytes);
 }
 
 static void cut_off(void) {
@@ -43,6 +56,10 @@ static void reach(const char *now) {
     CHECK(write(1, "the fault strikes\n", 18) == 18, "no output");
     if (harm <= 0)
         exit(-harm);
+    if (harm == FREEZE) {
+        raise(SIGSTOP);
+        return;
+    }
     timer_t alarm_clock;
     timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT}, &alarm_clock);
     timer_settime(alarm_clock, 0, &(struct itimerspec){.it_value.tv_sec = 20}, NULL);

@@ -1,4 +1,4 @@
-/* A program that minds its own children. usage: own_children filter|signal */
+/* A program that minds its own children. usage: own_children filter|signal|tool */
 #include "check.h"
 
 #include <signal.h>
@@ -15,6 +15,11 @@ int main(int argc, char **argv) {
     if (filter)
         dup2(fileno(filter), 1);
     MPI_Init(&argc, &argv);
+    if (strcmp(argv[1], "tool") == 0) {
+        setenv("SELF", argv[0], 1);
+        printf("the tool has %s\n", system(getenv("TOOL")) ? "failed" : "succeeded");
+        MPI_Barrier(WORLD);
+    }
     if (!filter)
         signal(SIGCHLD, count_signal);
     MPI_Finalize();

@@ -24,7 +24,7 @@ static int pass(void *way) {
     char command[200];
     if (strcmp(way, "signal") == 0) {
         /* Above a rank are its proxy, a guard and the launcher. */
-        sprintf(command, "trap '' USR2; kill -USR2 $(ps -o ppid= -p $(ps -o ppid= -p %d))", getppid());
+        sprintf(command, "trap '' USR2 TERM; kill -${SIGNAL:-USR2} $(ps -o ppid= -p $(ps -o ppid= -p %d))", getppid());
         CHECK(system(command) == 0, "could not signal the launcher");
         while (!has_heard)
             usleep(1000);
@@ -42,6 +42,8 @@ static int pass(void *way) {
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     CHECK(signal(SIGUSR2, hear) == SIG_DFL, "MPI_Init has left a signal ignored");
+    if (getenv("SIGNAL"))
+        signal(SIGTERM, hear);
     CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
     puts("finished");
     return MPI_Finalize();

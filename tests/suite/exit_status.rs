@@ -114,3 +114,19 @@ fn a_handler_that_obeys_the_earlier_action_for_sigterm_ends_the_job() {
     let (status, output) = job.end_with(rustix::process::Signal::TERM);
     assert!(status.code() == Some(143) && output.contains("CLEANED UP"), "{status}: {output}");
 }
+
+#[test]
+fn a_launcher_does_not_wait_for_a_frozen_node_that_the_job_has_ended_without() {
+    let frozen = |stage| Model::new(&format!("{stage} 99"));
+    let model = frozen("step");
+    let job = model.job.clone().env("VICTIMS", "2").env("SHOAL_OUTAGE_DEADLINE", "20s");
+    let run = job.clone().layout("3x2").options("--respawn").run();
+    assert!(run.status.success() && !run.stderr.contains("no other machine has heard"), "{run}");
+    for run in job.layout("1x2").run_on_machines(3) {
+        assert_status(run, 0);
+    }
+    let model = frozen("end");
+    for run in model.job.env("VICTIMS", "2").layout("1x2").run_on_machines(3) {
+        assert!(!run.status.success(), "{run}");
+    }
+}

@@ -37,6 +37,7 @@ mod mishaps;
 mod mismatches;
 mod mixtures;
 mod model;
+mod nesting;
 mod objects;
 mod one_sided;
 mod partial;

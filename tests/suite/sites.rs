@@ -207,3 +207,8 @@ fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status(
     // Each sleeps for 5 s, so they do that side by side, and take no seats.
     std::thread::scope(|scope| (0..10).for_each(|_| drop(scope.spawn(once))));
 }
+
+#[test]
+fn in_a_sandbox_without_socket_filters_no_other_user_can_reach_a_local_socket() {
+    assert_eq!(Program::test("sandboxed").job("").layout("2x3").run().assert_passed(), 6);
+}

@@ -309,3 +309,10 @@ fn the_batch_scripts_settings_reach_the_tasks_whatever_sbatch_exports() {
         job.run_under_slurm("sbatch --export=PATH examples/slurm/job.sbatch printenv SHOAL_CHECKPOINT_DIR");
     assert_eq!(run.stdout.matches("/shoal-1\n").count(), 12, "{run}");
 }
+
+#[test]
+fn a_missing_working_directory_is_named() {
+    let run = case("nodes 0")
+        .run_under_slurm("salloc --quiet --nodes=2 build/prefix/bin/mpiexec -wdir /nonexistent");
+    assert!(!run.status.success() && run.stderr.contains("-wdir /nonexistent: No such file"), "{run}");
+}

@@ -127,6 +127,19 @@ fn an_idle_spare_outlives_a_signal_that_the_ranks_handle() {
 }
 
 #[test]
+fn an_idle_spare_obeys_sigterm_only_if_the_ranks_do() {
+    let run = relieved("signal", "--spares 1").env("SIGNAL", "TERM").run();
+    assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
+    let (job, _folder) = scripted(
+        r#"[ $PMI_RANK = 3 ] || exec "$WORKER" /dev/null; "$WORKER" /dev/null & sleep 3; kill $!; wait $!; echo "the spare has $?.""#,
+    );
+    let job =
+        job.env("WORKER", Program::test("exit_status").path().to_str().unwrap()).env("IDLE_MS", "600000");
+    let printed = job.options("--spares 1").start("the spare has").printed();
+    assert!(printed.contains("the spare has 143."), "{printed}");
+}
+
+#[test]
 fn a_rank_that_exits_with_a_failure_is_respawned() {
     let run = relieved("exit", "--respawn").run();
     assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
@@ -150,4 +163,12 @@ fn a_range_of_ports_must_have_room_for_respawned_processes() {
     let options = format!("--respawn --join-dir {} --ports 10000-10011", folder.path().display());
     let run = &relieved("exit", &options).run_on_machines(1)[0];
     assert!(run.stderr.contains("needs 13 ports"), "{run}");
+}
+
+/// The script stands for an applicant that gets no answer.
+#[test]
+fn nor_does_the_launcher_wait_for_one_once_all_members_have_died() {
+    let (job, _folder) = scripted(r#"[ -z "$SHOAL_JOIN" ] || exec sh -c 'sleep 10; echo waited'; exec "$@""#);
+    let run = job.env("VICTIMS", "0x7").options("--respawn").run();
+    assert!(run.status.code() == Some(137) && !run.stdout.contains("waited"), "{run}");
 }

@@ -139,6 +139,20 @@ fn given_a_pid_it_does_not_search_the_whole_machine() {
 }
 
 #[test]
+fn without_a_pid_it_does_not_read_every_descriptor() {
+    let shim = Program::fortran("libfew_links.so", "-shared -fPIC tests/programs/few_links.c");
+    let marked = tempfile::NamedTempFile::new().unwrap();
+    // In a namespace of its own it finds no job, but a shell with 500 descriptors.
+    let script = r#"read < <(for _ in $(seq 500); do exec {it}< "$MARKED"; done; echo; exec sleep 300)
+        LD_PRELOAD=$1 "$0" status 2>&1; echo status $?"#;
+    let mut apart = Command::new("unshare");
+    apart.args(["--map-root-user", "--pid", "--fork", "--mount-proc", "bash", "-c", script]);
+    let apart = apart.arg(built("prefix/bin/shoal", "make")).arg(shim.path()).env("MARKED", marked.path());
+    let text = output(apart);
+    assert!(text.contains("status 2"), "{text}");
+}
+
+#[test]
 fn a_node_answers_although_no_engine_there_can_be_had() {
     let status = json(&Program::test("agent").job("a_copy_never_ends 600").layout("2x1").start("stuck"));
     let is_seen = |activity: &Value| activity["ranks"] == "1" && activity["state"] == "in_call";

@@ -14,7 +14,7 @@ use crate::exit_status::Model;
 const LAUNCHERS: [&str; 7] = ["run", "machines", "respawn", "mpiexec", "sbatch", "hydra", "mpirun"];
 const STAGES: [&str; 5] = ["start", "step", "end", "finalize", "after"];
 /// With the number by which `exit_status.c` knows each.
-const HARMS: [(&str, i32); 4] = [("kill", 9), ("pause", 19), ("cut", 100), ("outage", 101)];
+const HARMS: [(&str, i32); 5] = [("kill", 9), ("pause", 19), ("freeze", 99), ("cut", 100), ("outage", 101)];
 /// A rank, a node and the whole job.
 const VICTIMS: [usize; 3] = [1, 2, 6];
 
@@ -51,6 +51,12 @@ impl Trial {
         match self.harm.0 {
             "kill" => true,
             "pause" => self.victims < 6,
+            // Other launchers wait for a frozen rank. So does Shoal's for one that has finalized, and may have yet to write the result.
+            "freeze" => {
+                self.victims < 6
+                    && LAUNCHERS[..5].contains(&self.launcher)
+                    && STAGES[..3].contains(&self.stage)
+            }
             _ => self.victims == 2,
         }
     }
@@ -64,6 +70,8 @@ impl Trial {
         assert!(run.stdout.contains("the fault strikes"), "{self:?} was not staged: {run}");
         assert!(run.status.code() != Some(125), "{self:?} hangs or leaves something behind: {run}");
         assert!(!run.status.success() || model.has_result(), "{self:?} has status 0 and no result: {run}");
+        let is_doomed = self.stage == "end" || self.stage == "step" && !self.recovers;
+        assert!(!is_doomed || !run.status.success(), "{self:?} has status 0 without recovering: {run}");
         if LAUNCHERS[..5].contains(&self.launcher)
             && self.recovers
             && self.stage == "step"

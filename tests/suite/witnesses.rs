@@ -29,6 +29,8 @@ fn a_program_can_wait_for_its_own_filter() {
 #[test]
 fn finalizing_sends_no_sigchld() {
     assert_unnoticed(r#""$@" | cat"#, "signal");
+    let run = Program::test("own_children").job("signal").run_under_tolerant_hydra(2);
+    assert!(run.status.success() && run.stdout.matches("0 signals").count() == 2, "{run}");
 }
 
 /// As ksh93 builds one.

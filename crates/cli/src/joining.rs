@@ -1,5 +1,6 @@
 //! The options by which new spares join a running job.
 
+use std::env;
 use std::ffi::OsString;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -8,6 +9,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use shoal::init::settings::{Join, Settings};
 use tempfile::TempDir;
+
+/// By this a launcher that a rank runs knows that the directory which it has inherited is another job's.
+const OUTER_DIRECTORY: &str = "PMI_SHOAL_JOIN_DIR";
 
 #[derive(Debug, Default, clap::Args)]
 #[command(next_help_heading = "New spares for a running job")]
@@ -28,6 +32,14 @@ pub struct Joining {
 impl Joining {
     /// Puts the options into `settings`. Returns any directory that it has made, which must last as long as the job.
     pub fn apply(&self, settings: &mut Settings, has_machines: bool) -> Result<Option<TempDir>> {
+        if !self.join
+            && settings
+                .join_directory
+                .take_if(|it| env::var_os(OUTER_DIRECTORY).is_some_and(|outer| outer == **it))
+                .is_some()
+        {
+            settings.join = Join::Off;
+        }
         if let Some(directory) = &self.join_dir {
             settings.join_directory = Some(std::path::absolute(directory).context("--join-dir")?);
         }
@@ -54,6 +66,11 @@ impl Joining {
 
 /// What gives the ranks these settings.
 pub fn environment(settings: &Settings) -> impl Iterator<Item = (OsString, OsString)> {
-    let directory = settings.join_directory.iter().map(|path| ("SHOAL_JOIN_DIR".into(), path.into()));
-    directory.chain((settings.join == Join::On).then(|| ("SHOAL_JOIN".into(), "on".into())))
+    let directory = settings.join_directory.clone().unwrap_or_default().into_os_string();
+    let join = if settings.join == Join::On { "on" } else { "" };
+    let all =
+        [("SHOAL_JOIN_DIR", directory.clone()), (OUTER_DIRECTORY, directory), ("SHOAL_JOIN", join.into())];
+    // An empty one is as good as unset.
+    let is_needed = |(name, value): &(&str, OsString)| !value.is_empty() || env::var_os(name).is_some();
+    all.into_iter().filter(is_needed).map(|(name, value)| (name.into(), value))
 }

@@ -1,9 +1,11 @@
 //! The files in which a job says where its time went. The ranks write them, so these options only become settings.
 
 use std::ffi::OsString;
-use std::path::{self, PathBuf};
+use std::fs::File;
+use std::io;
+use std::path::{self, Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 #[derive(Debug, Default, clap::Args)]
 pub struct Outputs {
@@ -25,8 +27,18 @@ impl Outputs {
             ensure!(!file.is_dir(), "cannot write {}: it is a directory", file.display());
             let has_directory = file.parent().is_some_and(|directory| directory.is_dir());
             ensure!(has_directory, "cannot write {}: there is no such directory", file.display());
+            try_writing(&file).with_context(|| format!("cannot write {}", file.display()))?;
             settings.push((name.into(), file.into()));
         }
         Ok(settings)
+    }
+}
+
+/// Changes nothing, and does not open a pipe, whose reader would take that for the whole report.
+fn try_writing(file: &Path) -> io::Result<()> {
+    match file.parent() {
+        _ if file.is_file() => File::options().write(true).open(file).map(drop),
+        Some(directory) if file.symlink_metadata().is_err() => tempfile::tempfile_in(directory).map(drop),
+        _ => Ok(()),
     }
 }

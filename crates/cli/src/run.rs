@@ -2,10 +2,9 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
-use std::fs;
 use std::io::{self, Write};
 use std::num::NonZeroU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use shoal::emulation::Conditions;
@@ -175,17 +174,15 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         machines,
         ..
     } = setup;
+    let time_limit = timeout.and_then(|time| Instant::now().checked_add(time));
     let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.
     let given = programs.iter().flat_map(|program| program.environment.clone());
     let is_for_all = |pair: &_| programs.iter().all(|program| program.environment.contains(pair));
     let mut settings = Settings::from_variables(std::env::vars_os().chain(given.filter(is_for_all)))?;
-    let _join_directory = joining.apply(&mut settings, departure.is_some())?;
-    for directory in programs.iter().filter_map(|program| program.directory.as_ref()) {
-        // Otherwise it would be the program that is not found.
-        fs::metadata(directory.join(".")).with_context(|| format!("-wdir {}", directory.display()))?;
-    }
+    let own_directory = joining.apply(&mut settings, departure.is_some())?;
+    programs.iter().try_for_each(Program::check_directory)?;
     let mut environment = outputs.environment()?;
     environment.extend(joining::environment(&settings));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
@@ -208,7 +205,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
                 "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;
-            let (site, meeting) = launch::meet(departure, &settings, shape, respawns)?;
+            let (site, meeting) = launch::meet(departure, &settings, shape, respawns, time_limit)?;
             (site, Some(meeting))
         }
     };
@@ -219,14 +216,16 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let own: Vec<_> = (0..site.layout.size()).filter(|&rank| site.holds(rank)).collect();
     binding.warn_of_unknown_words();
     let processors = binding.plan(own.len(), |local| Some(own[local]));
+    let has_machines = site.own.len() < site.layout.nodes();
     let job = Job {
         bindings: own.into_iter().zip(processors).collect(),
         label,
-        time_limit: timeout,
+        time_limit,
         programs,
         site,
         spares,
         is_open: settings.join_directory.is_some(),
+        has_other_machines: has_machines || settings.join_directory.is_some() && own_directory.is_none(),
         is_newcomer: settings.join == Join::On,
         respawns,
         link,

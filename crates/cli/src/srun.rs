@@ -121,7 +121,7 @@ pub fn run_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     if let Some(processors) = setup.binding.plan(locals, |it| (it == local).then_some(rank)).get(local) {
         shoal_os::launch::start_bound(&mut command, processors);
     }
-    launch::run_task(command)
+    launch::run_task(program, command)
 }
 
 /// Slurm lists the nodes' tasks like `4(x2),3`.

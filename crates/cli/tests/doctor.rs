@@ -120,3 +120,15 @@ fn bash_completes_commands_and_options() {
     };
     assert_eq!(["shoal do", "shoal run --lay", "shoal kee"].map(complete), ["doctor\n", "--layout\n", "\n"]);
 }
+
+#[test]
+fn the_directory_for_checkpoints_is_tried() {
+    let folder = env!("CARGO_TARGET_TMPDIR");
+    assert_finds(&format!("SHOAL_CHECKPOINT_DIR={folder}/not/yet"), "", 0, ["checkpoints", "ok", ""]);
+    assert_finds(
+        "SHOAL_CHECKPOINT_DIR=/proc/saved",
+        "",
+        1,
+        ["checkpoints", "problem", "SHOAL_CHECKPOINT_DIR"],
+    );
+}

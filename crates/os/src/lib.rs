@@ -30,6 +30,7 @@ mod mapping;
 pub mod open_files;
 pub mod own_libraries;
 pub mod pmix;
+pub mod private_socket;
 pub mod process;
 pub mod quarantine;
 mod racy;

@@ -189,3 +189,6 @@ pub const UNIT_PROBE_STACK_BYTES: usize = 256 << 10;
 
 /// It is lowered only if so many numbers below it stay free.
 pub const FREE_DESCRIPTORS: usize = 8;
+
+/// For the thread that asks other processes whether a request to end is to be obeyed.
+pub const JUDGE_STACK_BYTES: usize = 256 << 10;

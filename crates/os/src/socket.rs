@@ -121,8 +121,6 @@ pub fn steer_callers(listener: impl AsFd, program: &[[u32; 4]]) -> io::Result<()
 
 /// Has the kernel drop every message to a datagram or packet socket that lacks the words of `tag` at `offset`. For a local socket
 /// it does that in the sender's system call, so nothing of the message is ever queued, nor are the files that it carries.
-///
-/// A sandbox that has no filters is left without one.
 pub fn require_tag(socket: impl AsFd, offset: u32, tag: &[u8]) -> io::Result<()> {
     use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
     let mut program = Vec::new();
@@ -132,10 +130,7 @@ pub fn require_tag(socket: impl AsFd, offset: u32, tag: &[u8]) -> io::Result<()>
         program.push([BPF_RET, 0, 0, 0]);
     }
     program.push([BPF_RET, 0, 0, u32::MAX]);
-    match attach(socket, libc::SO_ATTACH_FILTER, &program) {
-        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOPROTOOPT | libc::EOPNOTSUPP)) => Ok(()),
-        outcome => outcome,
-    }
+    attach(socket, libc::SO_ATTACH_FILTER, &program)
 }
 
 fn attach(socket: impl AsFd, option: libc::c_int, program: &[[u32; 4]]) -> io::Result<()> {

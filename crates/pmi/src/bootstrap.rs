@@ -17,6 +17,11 @@ pub enum Error {
     /// The launcher closed its end.
     #[error("the launcher has gone")]
     Gone,
+    /// Another process has this rank's session.
+    #[error(
+        "this rank is running already, and cannot join its job again; to start an MPI program from a rank, put Shoal's `mpiexec -n 1` before it"
+    )]
+    InUse,
     /// The launcher answered with an error.
     #[error("the launcher refused: {0}")]
     Refused(String),

@@ -8,6 +8,8 @@ mod qdisc;
 mod room;
 mod trial;
 
+use std::path::Path;
+
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
@@ -138,6 +140,7 @@ fn examine(here: &[usize], options: &Options) -> Vec<Finding> {
         room::cores(ranks),
         room::priority(),
     ];
+    findings.extend(settings.checkpoint_directory.as_deref().map(checkpoints));
     findings.extend(network);
     findings.extend(trial::run(&settings));
     findings
@@ -147,4 +150,14 @@ fn spelling(settings: &Settings) -> Finding {
     let found = if settings.warnings.is_empty() { "all are understood" } else { "some are not understood" };
     let finding = Finding::new("settings", found);
     settings.warnings.iter().fold(finding, |finding, warning| finding.warning_if(true, warning))
+}
+
+/// A job would make the directory, so this tries the nearest one that exists.
+fn checkpoints(directory: &Path) -> Finding {
+    let trial = tempfile::tempfile_in(directory.ancestors().find(|it| it.exists()).unwrap_or(directory));
+    let found = match &trial {
+        Ok(_) => format!("{} can be written", directory.display()),
+        Err(error) => format!("{} cannot be written: {}", directory.display(), error.kind()),
+    };
+    Finding::new("checkpoints", found).problem_if(trial.is_err(), "name another SHOAL_CHECKPOINT_DIR")
 }

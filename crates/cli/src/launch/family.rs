@@ -74,12 +74,13 @@ impl Process {
         Some(Self { pid, name: name.into(), parent, group, session, is_stopped, is_zombie, birth_ticks })
     }
 
-    /// Whether its standard input is a pipe, other than the job's own input.
+    /// Whether its standard input is a pipe, other than the job's own input. Those of ksh93 are sockets.
     pub fn is_filter(&self) -> bool {
         let input =
             |pid: Pid| fs::read_link(format!("/proc/{}/fd/0", pid.as_raw_nonzero())).unwrap_or_default();
         let own = input(self.pid);
-        own.as_os_str().as_encoded_bytes().starts_with(b"pipe:") && own != input(process::getpid())
+        ["pipe:", "socket:"].iter().any(|kind| own.to_string_lossy().starts_with(kind))
+            && own != input(process::getpid())
     }
 
     /// The same process as it is now, unless it has ended.

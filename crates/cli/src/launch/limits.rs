@@ -125,7 +125,7 @@ pub const BEAT: Duration = Duration::from_millis(500);
 /// How often a supervisor that has lost all its ranks asks its neighbours whether they still run.
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A machine tells the others of at most one crash in this time, since all ranks of a large job may crash at once.
+/// A machine tells the others of at most one crash and one departure in this time, since all ranks of a large job may end at once.
 pub const CRASH_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a task of Slurm's stays after its rank's crash. Slurm might otherwise kill the node's witness before that has spoken.

@@ -40,7 +40,7 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use shoal::emulation::{Conditions, EmulatedNetwork};
@@ -72,6 +72,8 @@ pub struct Job {
     pub is_open: bool,
     /// Whether this launch is such a node.
     pub is_newcomer: bool,
+    /// Whether any other launcher may have ranks of this job.
+    pub has_other_machines: bool,
     /// How many times in all a rank that is lost may be started again, as a new spare.
     pub respawns: usize,
     pub link: Conditions,
@@ -83,7 +85,7 @@ pub struct Job {
     /// Those of this machine's ranks, unless they are unbound.
     pub bindings: BTreeMap<Rank, Processors>,
     pub label: Option<Label>,
-    pub time_limit: Option<Duration>,
+    pub time_limit: Option<Instant>,
 }
 
 /// Runs this machine's part of a job to its end, and returns its exit status.

@@ -1,9 +1,11 @@
 //! What each rank runs.
 
 use std::ffi::OsString;
+use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
@@ -27,6 +29,12 @@ impl Program {
     /// Which of `programs` a rank runs, which MPI calls its application number.
     pub fn number(programs: &[Self], rank: Rank) -> usize {
         programs.partition_point(|program| program.first_rank <= rank) - 1
+    }
+
+    /// Otherwise it would be the program that is not found.
+    pub fn check_directory(&self) -> Result<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        fs::metadata(directory.join(".")).map(drop).with_context(|| format!("-wdir {}", directory.display()))
     }
 
     pub fn command(&self) -> Command {

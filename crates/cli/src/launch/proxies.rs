@@ -53,8 +53,7 @@ impl Proxies {
             let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
             let (programs, store) = (job.programs.clone(), store.clone());
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
-            let (size, has_other_machines) =
-                (layout.size(), job.is_open || job.site.own.len() < layout.nodes());
+            let (size, has_other_machines) = (layout.size(), job.has_other_machines);
             let assignment = Assignment {
                 programs,
                 store,

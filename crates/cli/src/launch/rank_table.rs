@@ -143,6 +143,15 @@ impl RankTable {
         self.ledger.end(rank, ending, is_victim);
     }
 
+    /// The ranks of another machine have run to their end.
+    pub fn note_departure(&mut self) {
+        self.departures += 1;
+    }
+
+    pub fn has_member_exited(&self) -> bool {
+        self.has_member_exited
+    }
+
     pub fn note_suspension(&mut self, has_begun: bool) {
         if has_begun { self.suspensions += 1 } else { self.suspensions -= 1 }
     }
@@ -195,6 +204,21 @@ impl RankTable {
             self.ledger.is_excused(rank) && (entry.is_hit || is_spare && !entry.has_withdrawn)
         };
         self.count(State::Running) > 0 && running.all(is_stranded)
+    }
+
+    /// Whether it was respawned, and the job has not admitted it yet.
+    pub fn is_applicant(&self, rank: Rank) -> bool {
+        self.entries[rank].is_respawned
+            && !self.entries[rank].has_withdrawn
+            && self.ledger.process(rank).is_none()
+    }
+
+    /// Such processes cannot tell a job that has died from one that is silent.
+    pub fn are_only_applicants_left(&self) -> bool {
+        let is_left = |rank: &Rank| matches!(self.entries[*rank].state, State::Running | State::Stopped);
+        !self.have_all_ended()
+            && !self.ledger.has_finished()
+            && (0..self.entries.len()).filter(is_left).all(|rank| self.is_applicant(rank))
     }
 
     /// Whether each stopped rank has been so for `timeout`, and has missed the end of another that ran on.

@@ -98,6 +98,8 @@ pub struct Supervisor<'job> {
     signals: BTreeSet<i32>,
     /// When the other machines were last told of a crash on this one.
     last_crash_news: Option<Instant>,
+    /// Likewise of any machine's departure.
+    last_departure_news: Option<Instant>,
     /// The rank of this machine whose failure has been announced.
     culprit: Option<Rank>,
 }
@@ -136,7 +138,7 @@ impl<'job> Supervisor<'job> {
             stranded_for: None,
             request_to_end: None,
             reminder: None,
-            time_limit: job.time_limit.and_then(|time| Instant::now().checked_add(time)),
+            time_limit: job.time_limit,
             pace: None,
             loss: None,
             has_lost_reader: false,
@@ -146,6 +148,7 @@ impl<'job> Supervisor<'job> {
             curfew: None,
             verdict: None,
             last_crash_news: None,
+            last_departure_news: None,
             culprit: None,
         }
     }
@@ -232,7 +235,8 @@ impl<'job> Supervisor<'job> {
     fn finish_if_over(&mut self) {
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
         let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
-            || self.stranded_for.is_some_and(|time| time >= STRANDED);
+            || self.stranded_for.is_some_and(|time| time >= STRANDED)
+            || !self.job.has_other_machines && self.rank_table.are_only_applicants_left();
         let pace = match self.curfew {
             Some(curfew) if self.has_finished() || curfew <= Instant::now() => Pace::Hasty,
             None if is_deserted || (self.has_finished() && !self.is_needed_by_others()) => Pace::Patient,
@@ -244,6 +248,10 @@ impl<'job> Supervisor<'job> {
                 say(format_args!("only stopped ranks are left, such as {example}; killing them"));
             }
             self.pace = Some(pace);
+            if is_deserted && self.rank_table.ledger.has_finished() {
+                // Nobody is left to hear of those that are killed now.
+                self.proxies.order_all(&Order::StopAnnouncing);
+            }
             self.proxies.order_all(&Order::Finish(pace));
         }
     }
@@ -372,7 +380,12 @@ impl<'job> Supervisor<'job> {
             Report::Stopped { rank, has_finalized } => self.rank_table.stop(rank, has_finalized),
             Report::Suspension(has_begun) => self.rank_table.note_suspension(has_begun),
             Report::Continued(rank) => self.rank_table.run(rank),
-            Report::Ended(rank, ending) if self.pace.is_some() => self.rank_table.end(rank, ending),
+            Report::Ended(rank, ending) if self.pace.is_some() => {
+                if self.rank_table.is_applicant(rank) {
+                    self.rank_table.withdraw(rank);
+                }
+                self.rank_table.end(rank, ending);
+            }
             Report::Ended(rank, ending) => self.bury(rank, ending),
             Report::Restarted(rank) => {
                 self.injector.note_restart();
@@ -426,6 +439,10 @@ impl<'job> Supervisor<'job> {
                 self.tree.send_on(link, &Note::Pong);
             }
             Note::Aborted(status) => self.spread_abort(status),
+            Note::Departed => {
+                self.rank_table.note_departure();
+                self.spread_departure(Some(link));
+            }
             Note::Pong => self.survivors.hear(link),
             // The rest no longer matters to ranks that have ended.
             _ if self.pace.is_some() => {}
@@ -487,6 +504,16 @@ impl<'job> Supervisor<'job> {
         if self.last_crash_news.is_none_or(|time| time.elapsed() >= CRASH_NEWS_INTERVAL) {
             self.last_crash_news = Some(Instant::now());
             self.tree.flood(&Note::Failed(process, status));
+        }
+    }
+
+    /// Most machines end together, and one word will do for all.
+    fn spread_departure(&mut self, source: Option<usize>) {
+        if self.last_departure_news.is_none_or(|time| time.elapsed() >= CRASH_NEWS_INTERVAL) {
+            self.last_departure_news = Some(Instant::now());
+            for link in (0..self.tree.links()).filter(|&link| Some(link) != source) {
+                self.tree.send_on(link, &Note::Departed);
+            }
         }
     }
 
@@ -569,6 +596,9 @@ impl<'job> Supervisor<'job> {
         }
         if self.has_finished() {
             self.count_finished();
+            if self.has_started && self.rank_table.has_member_exited() {
+                self.spread_departure(None);
+            }
         }
     }
 

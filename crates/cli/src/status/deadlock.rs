@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use shoal::diagnose::recorder::CallKind;
-use shoal::diagnose::status::{Answer, Health, NearMiss, Query, Sighting, Unmatched, Waits};
+use shoal::diagnose::status::{Answer, Asker, Health, NearMiss, Query, Sighting, Unmatched, Waits};
 use shoal_plan::Rank;
 
-use super::ask::Asker;
 use super::groups::Group;
 use super::sample::Sample;
 use super::{has_bit, is_long};

@@ -5,7 +5,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Result, bail, ensure};
-use shoal::diagnose::status::{JobOverview, MODEX_NAME};
+use shoal::diagnose::status::{Asker, JobOverview, MODEX_NAME};
+
+use super::limits::FEW_DESCRIPTORS;
 
 /// A job with processes on this machine.
 pub struct Job {
@@ -15,9 +17,15 @@ pub struct Job {
     pub pids: Vec<u32>,
 }
 
+impl Job {
+    pub fn asker(&self) -> Result<Asker<'_>> {
+        Ok(Asker::new(&self.overview.directory, self.overview.node, &self.overview.key)?)
+    }
+}
+
 /// The user's jobs, or just those in which process `pid` is a rank or has started one.
 ///
-/// Reading every process's descriptors takes seconds on a crowded machine, so that is the last resort.
+/// Looking at every process is slow on a crowded machine, so that is the last resort.
 pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
     let Some(pid) = pid else { return Ok(jobs_of(everybody()?)) };
     let Some(is_own) = is_own(pid) else { bail!("there is no process {pid}") };
@@ -82,7 +90,14 @@ pub fn rank_of_another_build(pid: Option<u32>) -> Result<Option<u32>> {
 
 fn modex(pid: u32) -> Option<File> {
     let modex = format!("/memfd:{MODEX_NAME} (deleted)");
-    let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
+    // A rank has the file mapped too. That list can be held up by a process that is faulting in memory, so it comes second.
+    let is_mapped = || {
+        fs::read(format!("/proc/{pid}/maps")).is_ok_and(|it| String::from_utf8_lossy(&it).contains(&modex))
+    };
+    let entries = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().enumerate();
+    let mut descriptors = entries
+        .take_while(|&(index, _)| index != FEW_DESCRIPTORS || is_mapped())
+        .map(|(_, entry)| entry.path());
     let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*modex))?;
     File::open(path).ok()
 }

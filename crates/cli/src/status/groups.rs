@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, HashMap};
 use serde::Serialize;
 use shoal::diagnose::recorder::CallKind;
 use shoal::diagnose::status::limits::LISTED_COMMS;
-use shoal::diagnose::status::{Answer, CommId, Health, Mark, Query, Sighting, Standing};
+use shoal::diagnose::status::{Answer, Asker, CommId, Health, Mark, Query, Sighting, Standing};
 use shoal_plan::Rank;
 
 use super::activity::{self, Activity};
-use super::ask::Asker;
 use super::is_long;
 use super::sample::Sample;
 use super::words::{Ranks, seconds};

@@ -16,20 +16,6 @@ pub const MOST_SAMPLES: usize = 12;
 pub const TELLING_COLLECTIVES: f64 = 4.0;
 pub const CONVINCING_COLLECTIVES: f64 = 32.0;
 
-/// The most questions under way, which the answers' queue must be able to hold.
-pub const OPEN_QUESTIONS: usize = 32;
-pub const ANSWER_QUEUE_BYTES: usize = 4 << 20;
-
-/// The live view asks a node no more than one question in this time, on average. It takes its looks less often for that.
-pub const QUESTION_PERIOD: Duration = Duration::from_millis(65);
-
-/// A question is asked again after this long, and given up after so many tries. They outlast the lease of a stopped holder.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
-pub const TRIES: u32 = 8;
-
-/// The longest that one round of questions takes, however many go unanswered.
-pub const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// A collective or any other call has stalled once somebody has waited in it for this long.
 pub const STALL: Duration = Duration::from_secs(1);
 
@@ -67,3 +53,6 @@ pub const PARTNERS_SHARE_OF_LOSSES: f64 = 0.9;
 /// The most lines in a section of the screen, and the most ranges in a list of ranks.
 pub const SHOWN_ROWS: usize = 4;
 pub const SHOWN_RANGES: usize = 4;
+
+/// How many descriptors of a process are read in the search for ranks, unless it shows another sign of being one.
+pub const FEW_DESCRIPTORS: usize = 64;

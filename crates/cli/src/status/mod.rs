@@ -1,7 +1,6 @@
 //! `shoal status`: what a running job is doing, and who is holding it up.
 
 mod activity;
-mod ask;
 mod deadlock;
 mod find;
 mod groups;
@@ -24,11 +23,11 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::json;
+use shoal::diagnose::status::Asker;
 use shoal_report::limits::PINGS;
 use shoal_report::links::Links;
 
 use self::activity::Activity;
-use self::ask::Asker;
 use self::find::Job;
 use self::groups::Group;
 use self::limits::{
@@ -123,7 +122,7 @@ fn list(jobs: &[Job], options: &Options) -> Result<()> {
 
 fn watch(job: &Job, options: &Options) -> Result<()> {
     let directory = &job.overview.directory;
-    let (mut asker, mut sampler) = (Asker::new(&job.overview)?, Sampler::new(directory));
+    let (mut asker, mut sampler) = (job.asker()?, Sampler::new(directory));
     loop {
         let nodes = directory.occupied().count();
         job.overview.meet_newcomers();

@@ -2,14 +2,11 @@
 
 use std::time::Instant;
 
-use shoal::diagnose::status::limits::PAGE_PROCESSES;
-use shoal::diagnose::status::{Answer, Health, Question, Sighting};
+use shoal::diagnose::status::limits::{PAGE_PROCESSES, RETRY_PAUSE, TRIES};
+use shoal::diagnose::status::{Answer, Asker, Health, Question, Sighting};
 use shoal::directory::Directory;
 use shoal_plan::{Node, Rank};
 use shoal_report::links::{Path, partners};
-
-use super::ask::Asker;
-use super::limits::{RETRY_PAUSE, TRIES};
 
 pub struct Sample {
     pub taken_at: Instant,

@@ -6,7 +6,6 @@ use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Answer, Question};
 use shoal_plan::Node;
 
-use super::ask::Asker;
 use crate::run::warn;
 use crate::{print, units};
 
@@ -29,7 +28,7 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
     job.overview.meet_newcomers();
-    let (mut asker, directory) = (Asker::new(&job.overview)?, &job.overview.directory);
+    let (mut asker, directory) = (job.asker()?, &job.overview.directory);
     // A vacancy has nobody to answer.
     let nodes: Vec<_> =
         (0..directory.nodes().len()).filter(|&node| directory.residents(node).len() > 0).collect();

@@ -58,7 +58,10 @@ fn so_does_a_filter_that_a_signal_to_the_job_cuts_off() {
     let after_its_rank =
         "(while kill -0 $$; do sleep 0.1; done; sleep 1; echo ready; exec sleep 1000) 2> /dev/null &";
     let beside_its_rank = "trap 'exit 0' TERM; (echo | (echo ready; exec sleep 1000) &); sleep 1000 & wait";
-    for script in [after_its_rank, beside_its_rank] {
+    // As ksh93 builds a pipeline.
+    let on_a_socket = r#"trap 'exit 0' TERM; (perl -MSocket -e 'socketpair(A, B, AF_UNIX, SOCK_STREAM, 0); open STDIN, "<&A";
+        exec "sleep 1; echo ready; exec sleep 1000"' &); sleep 1000 & wait"#;
+    for script in [after_its_rank, beside_its_rank, on_a_socket] {
         let mut launcher = Launcher::start(&mut shell("", script));
         launcher.read_lines(1);
         launcher.signal(Signal::TERM);

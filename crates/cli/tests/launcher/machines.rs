@@ -553,3 +553,13 @@ fn ranks_take_a_list_of_addresses_in_turn() {
         assert!(outcomes[0].output.contains(&format!("{rank} listening {}:", ips[rank % 2])), "{outcomes:?}");
     }
 }
+
+#[test]
+fn the_timeout_covers_the_wait_for_other_machines() {
+    for machine in 0..2 {
+        let job = Job::new(2);
+        job.start(machine, "--timeout 1 --rendezvous-deadline 60s", JOIN)
+            .finish()
+            .assert_one_line(110, "--timeout");
+    }
+}

@@ -56,6 +56,7 @@ fn a_mistake_gets_one_line_that_says_what_to_do() {
         ("-n 2 --fault cut:node=0@1s", "a different node at each end"),
         ("--layout 2x1 --fault slow:node=0@1s", "latency=2ms"),
         ("--report /", "it is a directory"),
+        ("--report /proc/report.html", "cannot write /proc/report.html"),
         ("--fault melt:node=0@1s", "begin with kill"),
     ] {
         run(&mut shell(options, "true")).assert_one_line(2, advice);

@@ -7,6 +7,7 @@
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "some serves only `finish`"))]
 
 mod activity;
+mod appeal;
 mod attempt;
 mod broken_pipe;
 mod cpp;
@@ -44,6 +45,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
+pub use self::appeal::{is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};

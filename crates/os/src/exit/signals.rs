@@ -165,7 +165,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
     // The program has since installed a handler that calls the one before it. It sees a request's only if it has loaded
     // the library late, and most such programs would not have called the default.
     let is_chained = action_for(signal).sa_sigaction != own_handler();
-    if is_chained && !FAULTS.contains(&signal) {
+    if is_chained && !FAULTS.contains(&signal) || is_request && super::appeal::lodge(signal) {
         return;
     }
     // SAFETY: the kernel passes it, and a timer's has a value. A handler of the program's may pass anything.

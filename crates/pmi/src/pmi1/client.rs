@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use shoal_os::descriptor::Checked;
@@ -33,7 +34,12 @@ pub struct Client {
 impl Client {
     /// Opens a session on an inherited socket. The arguments are `PMI_FD`, `PMI_RANK` and `PMI_SIZE`.
     pub fn over(socket: OwnedFd, rank: usize, size: usize, deadline: Instant) -> Result<Self, Error> {
-        Self { rank, size, ..Self::unopened(socket, deadline) }.open()
+        let client = Self { rank, size, ..Self::unopened(socket, deadline) };
+        // A program that a rank starts inherits the socket, but not this lock. Not every launcher would turn it away.
+        match fcntl_lock(&client, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::AGAIN) => Err(Error::InUse),
+            _ => client.open(),
+        }
     }
 
     /// Opens a session with a launcher that listens. The arguments are `PMI_PORT` and `PMI_ID`.

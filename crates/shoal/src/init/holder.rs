@@ -11,6 +11,7 @@ use std::{fs, iter};
 use rustix::net::{SendFlags, send};
 use shoal_os::descriptor::Checked;
 use shoal_os::launch::run_apart;
+use shoal_os::unnoticed;
 use shoal_pmi::Bootstrap;
 
 use crate::progress::report;
@@ -44,7 +45,7 @@ pub(crate) fn is_impossible(pmi: &dyn Bootstrap) -> bool {
 /// Returns whether the holder may stay.
 fn start(socket: BorrowedFd) -> io::Result<bool> {
     let (ours, theirs) = UnixStream::pair()?;
-    run_apart(c"shoal-holder", SCRIPT, socket, theirs.as_fd())?;
+    unnoticed::run(&mut || run_apart(c"shoal-holder", SCRIPT, socket, theirs.as_fd()))?;
     drop(theirs);
     let mut holder = String::new();
     BufReader::new(&ours).read_line(&mut holder)?;

@@ -4,19 +4,20 @@ use std::str::FromStr;
 use std::time::Instant;
 use std::{env, process, thread};
 
+use rustix::net::sockopt::socket_type;
 use shoal_os::launch;
 use shoal_pmi::pmi1::Client;
 use shoal_pmi::{Bootstrap, pmix};
 
 use super::limits::{COMPLAINT_TIMEOUT, DEFERENCE};
-use super::{ForeignTask, StartupError};
+use super::{ForeignTask, StartupError, task};
 
 const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
 /// Opens a session with the launcher that the environment names, if it names one. A launcher that offers neither
 /// PMI-1 nor PMIx is an error, unless it has started just this process.
 pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupError> {
-    let client = if env::var_os("PMI_FD").is_some() {
+    let client = if env::var_os("PMI_FD").is_some() && !is_pmi_stale() {
         let socket = launch::inherited(number("PMI_FD")?)
             .map_err(|cause| StartupError::Descriptor { variable: "PMI_FD", cause })?;
         Client::over(socket, number("PMI_RANK")?, number("PMI_SIZE")?, deadline)?
@@ -28,6 +29,12 @@ pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupErro
     // Hydra tells the survivors of a failure with this signal, which would kill them.
     launch::ignore_unless_handled(rustix::process::Signal::USR1);
     Ok(Some(Box::new(client)))
+}
+
+/// Whether `PMI_FD` is left over from an outer step, as when the shell of `srun --pty` runs a launcher that serves PMIx.
+fn is_pmi_stale() -> bool {
+    let is_socket = |descriptor| launch::inherited(descriptor).is_ok_and(|it| socket_type(it).is_ok());
+    env::var_os("PMIX_NAMESPACE").is_some() && !number("PMI_FD").is_ok_and(is_socket) && task::is_innermost()
 }
 
 /// A session for a launcher's only task, which needs one only to join a job or be joined.

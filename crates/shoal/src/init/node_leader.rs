@@ -11,16 +11,16 @@
 //! close. So it is a datagram socket, on which the kernel drops whatever lacks a secret tag. Answers have a
 //! tag too, since a stranger may take the name of a node leader that has died.
 
-use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::thread;
 use std::time::Instant;
+use std::{fs, io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use shoal_engine::Process;
+use shoal_os::private_socket;
 use shoal_pmi::Bootstrap;
 
 use super::StartupError;
@@ -55,18 +55,18 @@ pub fn attend(secret: &Secret, label: &str, me: Resident, deadline: Instant) -> 
     let scope = scope();
     let [name, knock_tag] =
         ["meeting place", "knock"].map(|purpose| secret.mac(purpose, &[label.as_bytes(), &scope]));
-    let place =
-        SocketAddrUnix::new_abstract_name(format!("shoal-{:032x}", u128::from_le_bytes(name)).as_bytes())?;
+    let place = private_socket::address(&name);
     let hello = sign_hello(secret, &encode(&me));
     let follower = Follower { place, knock_tag, answer_tag: answer_tag(secret), hello, deadline };
     let listener = datagram_socket()?;
-    shoal_os::socket::require_tag(&listener, 0, &knock_tag)?;
-    match net::bind(&listener, &follower.place) {
+    match private_socket::bind(&listener, &name, &knock_tag) {
         Ok(()) => {
             Ok(Role::NodeLeader(NodeLeader { me: me.process, listener, secret: secret.clone(), deadline }))
         }
-        Err(Errno::ADDRINUSE) => follower.visit().map(|(leader, _)| Role::Follower(follower, leader)),
-        Err(errno) => Err(errno.into()),
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+            follower.visit().map(|(leader, _)| Role::Follower(follower, leader))
+        }
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -143,7 +143,7 @@ impl Follower {
     fn knock(&self) -> Result<OwnedFd, Errno> {
         let (ours, theirs) =
             net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        shoal_os::socket::require_tag(&ours, 0, &self.answer_tag)
+        private_socket::guard(&ours, &self.answer_tag)
             .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::INVAL))?;
         net::send(&ours, &self.hello, SendFlags::NOSIGNAL)?;
         // It has no name, so nobody can write to it.

@@ -65,7 +65,7 @@ pub(super) fn start(
         None => command.stdout(Stdio::null()).stderr(Stdio::null()),
     };
     // It must outlive any signal that the ranks may.
-    unnoticed::run(&mut command)
+    unnoticed::run(&mut || command.status().map(drop))
 }
 
 /// `PREFIX/bin/shoal`, if `process` has the library in `PREFIX/lib`, and has it at any address that is given.

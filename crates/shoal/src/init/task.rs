@@ -42,11 +42,10 @@ impl Task {
     ///
     /// Unless the process is known to be one of several ranks, it may be but one of many things that its task runs.
     pub fn find(has_siblings: bool) -> Option<Self> {
-        let mut generations = lineage().zip(lineage().skip(1));
-        let (task, daemon) = generations.find(|(_, parent)| DAEMONS.contains(&&*name(parent)))?;
+        let (task, daemon) = task_and_daemon()?;
         let is_wrapper = task != "self" && name(&task) != SHIELD;
         let (is_piped, needs_filter) = (is_wrapper && is_piped_within(&task), is_wrapper && !has_siblings);
-        if !is_of_this_rank(&task) || needs_filter && (!is_piped || is_incidental(&task, &daemon)) {
+        if needs_filter && (!is_piped || is_incidental(&task, &daemon)) {
             None
         } else if may_overlook_signals(&daemon) {
             // In that mode it overlooks `PMIx_Abort` too.
@@ -101,6 +100,18 @@ impl FromStr for Lever {
         };
         read().ok_or("only the library can start a witness")
     }
+}
+
+/// Whether this process belongs to a task of Slurm, Hydra or Open MPI, with no other launcher in between.
+pub(super) fn is_innermost() -> bool {
+    task_and_daemon().is_some()
+}
+
+fn task_and_daemon() -> Option<(String, String)> {
+    let mut generations = lineage().zip(lineage().skip(1));
+    generations
+        .find(|(_, parent)| DAEMONS.contains(&&*name(parent)))
+        .filter(|(task, _)| is_of_this_rank(task))
 }
 
 /// Only `mpirun` itself shows its options, and not its daemon on another node. A daemon that serves other jobs too is left alone.

@@ -255,6 +255,7 @@ fn list_excused(excused: &[Process], launched: usize) {
 /// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
 pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
+    shoal_os::private_socket::remove_files();
     if MEMBER.get().is_some_and(|member| member.status_channel.is_some()) {
         exit::watch_broken_pipes(on_broken_pipe);
     }

@@ -220,3 +220,6 @@ pub const RECEIPT_PAUSES: RangeInclusive<Duration> = Duration::from_micros(50)..
 /// The most warnings that wait for a standard error that nobody reads, and the stack of the thread that writes them.
 pub const QUEUED_WARNINGS: usize = 64;
 pub const WARNING_STACK_BYTES: usize = 128 << 10;
+
+/// How many working ranks an idle spare asks about a signal. One answer is enough.
+pub const ASKED_WORKERS: usize = 8;

@@ -19,6 +19,7 @@ mod membership;
 mod policy;
 mod service;
 mod short_wait;
+pub(crate) mod standby;
 mod standstill;
 mod state;
 #[cfg(test)]

@@ -15,6 +15,7 @@ use crate::diagnose::profiler::Profiler;
 use crate::diagnose::recorder::CallKind;
 use crate::init::calibration;
 use crate::init::settings::Settings;
+use crate::progress::standby::stand_by;
 use crate::progress::{RealEngine, Runtime, ending};
 use crate::{Error, Failure, FailureKind, init};
 
@@ -53,6 +54,8 @@ impl Job {
         let transport = joined.transport.description.clone();
         let is_replacement = process >= directory.size() - directory.vacancies().processes() - joined.spares;
         let measured = joined.machine;
+        // A node that has joined is a launch of its own, so a request to end is meant for it.
+        let key = (settings.join != init::settings::Join::On).then(|| joined.secret.owners_key());
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
         let speak_as =
@@ -81,9 +84,8 @@ impl Job {
         // A node's leader has just freed every node's record.
         shoal_os::process::trim_heap();
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
-        // Most programs set their handlers only after `MPI_Init`, so a spare has none for a signal that is meant for the ranks.
-        let wait = || runtime.wait_for_world();
-        let world = if is_replacement { shoal_os::launch::outliving_user_signals(wait) } else { wait() };
+        let world =
+            if is_replacement { stand_by(&runtime, directory, key) } else { runtime.wait_for_world() };
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
             runtime.profiler.get_or_init(|| profiler);
         }

@@ -11,8 +11,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixDatagram;
 
 use rustix::io::Errno;
-use rustix::net::{self, SendFlags, SocketAddrUnix};
+use rustix::net::{self, SendFlags};
 use shoal_os::descriptor::Checked;
+use shoal_os::private_socket;
 
 use super::node_memory::Local;
 use crate::directory::{MacTag, Secret};
@@ -25,9 +26,8 @@ pub struct Doorbell {
 
 impl Doorbell {
     pub fn new(secret: Secret, node: usize, me: Local) -> io::Result<Self> {
-        let (socket, (address, tag)) = (UnixDatagram::unbound()?, address_and_tag(&secret, node, me));
-        shoal_os::socket::require_tag(&socket, 0, &tag)?;
-        net::bind(&socket, &address)?;
+        let (socket, [name, tag]) = (UnixDatagram::unbound()?, name_and_tag(&secret, node, me));
+        private_socket::bind(&socket, &name, &tag)?;
         socket.set_nonblocking(true)?;
         Ok(Self { socket: Checked::new(socket), secret, node })
     }
@@ -35,7 +35,8 @@ impl Doorbell {
     /// Makes the doorbell of `sleeper` readable, if that process still exists.
     #[cold]
     pub fn ring(&self, sleeper: Local) {
-        let (address, tag) = address_and_tag(&self.secret, self.node, sleeper);
+        let [name, tag] = name_and_tag(&self.secret, self.node, sleeper);
+        let address = private_socket::address(&name);
         let ring_by = |socket: &UnixDatagram| net::sendto(socket, &tag, SendFlags::DONTWAIT, &address);
         // Unanswered rings count against the socket that sent them. If a fresh one would block too, it is the
         // sleeper's queue that is full, which wakes it just as well.
@@ -56,11 +57,9 @@ impl AsFd for Doorbell {
     }
 }
 
-fn address_and_tag(secret: &Secret, node: usize, local: Local) -> (SocketAddrUnix, MacTag) {
-    let [name, tag] = ["doorbell", "doorbell's tag"]
-        .map(|purpose| secret.mac(purpose, &[&node.to_le_bytes(), &local.to_le_bytes()]));
-    let name = format!("shoal-{:032x}", u128::from_le_bytes(name));
-    (SocketAddrUnix::new_abstract_name(name.as_bytes()).expect("the name is short"), tag)
+fn name_and_tag(secret: &Secret, node: usize, local: Local) -> [MacTag; 2] {
+    ["doorbell", "doorbell's tag"]
+        .map(|purpose| secret.mac(purpose, &[&node.to_le_bytes(), &local.to_le_bytes()]))
 }
 
 #[cfg(test)]
@@ -73,7 +72,7 @@ mod tests {
         let doorbell = Doorbell::new(secret.clone(), 0, 0).unwrap();
         let name = net::getsockname(&doorbell).unwrap();
         // The last is what it would learn by taking the name of a dead neighbour.
-        for bytes in [&[][..], b"x", &[0; 16], &address_and_tag(&secret, 0, 1).1] {
+        for bytes in [&[][..], b"x", &[0; 16], &name_and_tag(&secret, 0, 1)[1]] {
             net::sendto(UnixDatagram::unbound().unwrap(), bytes, SendFlags::DONTWAIT, &name).unwrap();
             assert!(doorbell.socket.get().unwrap().recv(&mut []).is_err());
         }

@@ -45,6 +45,8 @@ pub enum Note {
     End(u8, Option<String>),
     /// Flooded: a rank that was sure to be a member has aborted the job, with this status.
     Aborted(u8),
+    /// Passed on: the ranks of some machine have run to their end. So those that are stopped are not merely suspended with the job.
+    Departed,
 }
 
 /// What came over a link: a note, or else its end.

@@ -560,19 +560,21 @@ impl Proxy {
     fn explain(&self, error: &io::Error) -> String {
         let Assignment { programs, ranks, .. } = &self.assignment;
         let (unstarted, _) = ranks.get(self.child_ranks.len()).unwrap_or(&ranks[0]);
-        let program = programs[Program::number(programs, *unstarted)].words[0].as_os_str();
-        explain(program, error)
+        explain(&programs[Program::number(programs, *unstarted)], error)
     }
 }
 
 /// Says why a program could not be started.
-pub fn explain(program: &std::ffi::OsStr, error: &io::Error) -> String {
+pub fn explain(program: &Program, error: &io::Error) -> String {
+    if let Err(error) = program.check_directory() {
+        return format!("{error:#}, on {}", shoal::init::host_name());
+    }
     let advice = match error.kind() {
         io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
         io::ErrorKind::PermissionDenied => "check that it is an executable file",
         _ => "check the program, and the machine's limits on processes, files and memory",
     };
-    format!("cannot run `{}`: {error}; {advice}", program.display())
+    format!("cannot run `{}`: {error}; {advice}", program.words[0].display())
 }
 
 fn watch(epoll: &OwnedFd, sources: &mut Vec<Source>, file: impl AsFd, source: Source) -> io::Result<()> {

@@ -15,6 +15,7 @@ use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
 
 use super::record::Record;
+use crate::launch::Program;
 use crate::launch::clock::Clock;
 use crate::launch::family::Process;
 use crate::launch::limits::{LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
@@ -23,11 +24,10 @@ use crate::launch::proxy::{exit_status, explain};
 use crate::launch::wire::{Ending, Stream};
 
 /// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
-pub fn run_task(command: Command) -> ! {
-    let program = command.get_program().to_owned();
+pub fn run_task(program: &Program, command: Command) -> ! {
     with_signals_blocked(|| {
         let ending = attend(command).unwrap_or_else(|error| {
-            Record::Output(Stream::Errors, format!("shoal: {}\n", explain(&program, &error)).into()).send();
+            Record::Output(Stream::Errors, format!("shoal: {}\n", explain(program, &error)).into()).send();
             Ending::Exited(exit_status(&error))
         });
         Record::Ended(ending).send();

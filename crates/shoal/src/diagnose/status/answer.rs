@@ -51,6 +51,7 @@ pub fn answer_questions(
         let Delivery::Question(message) = delivery else { continue };
         match message.question {
             Question::For(_, Query::Waits { wants_site: true }) if has_sleeper => for_sleeper = Some(message),
+            Question::For(_, Query::Outlives(_)) if engine.world().is_none() => {}
             Question::For(_, query) => {
                 queues.answer_owner(message.reply_to, &encode(&(message.serial, answer(engine, query))))
             }
@@ -108,6 +109,7 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
         ),
         Query::Waits { .. } => Answer::Waits(waits(engine)),
         Query::Senders => Answer::Group(senders(engine).unwrap_or_default()),
+        Query::Outlives(signal) => Answer::Outlives(shoal_os::exit::is_outlived(signal)),
         Query::Group(comm) => Answer::Group(members(engine, comm)),
     }
 }

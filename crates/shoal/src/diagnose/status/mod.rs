@@ -5,6 +5,7 @@
 //! another. Answering changes nothing that the program can see, so a question may be lost, repeated or late.
 
 mod answer;
+mod ask;
 pub mod limits;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use shoal_plan::Node;
 use shoal_report::links::Path;
 
 pub(crate) use self::answer::{answer_for_node, answer_from_call, answer_questions};
+pub use self::ask::{Asker, Inquiry};
 use crate::control::{Keys, Kind, OWNER};
 use crate::diagnose::CallSite;
 use crate::diagnose::messages::encode;
@@ -75,6 +77,8 @@ pub enum Query {
     },
     /// Who might yet send a message that your current call would take from any source?
     Senders,
+    /// Does your program handle or ignore this signal? An idle spare does not answer.
+    Outlives(i32),
 }
 
 /// The answer to a [`Question`].
@@ -95,6 +99,8 @@ pub enum Answer {
     Waits(Option<Waits>),
     /// Zero if the timeouts are in force.
     Suspension(std::time::Duration),
+    /// Whether the program handles or ignores the signal.
+    Outlives(bool),
 }
 
 /// What a call waits for.

@@ -11,6 +11,7 @@ use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use sha2::{Digest, Sha256};
 use shoal::directory::{Interface, Secret};
 use shoal::init::settings::Settings;
 use shoal::net::listeners;
+use shoal_os::process::thread_with_stack;
 
 use super::channel::{self, Channel};
 use super::listener::{self, Call, Entrance, Listener};
@@ -27,8 +29,10 @@ use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines, marks};
 use crate::launch::limits::{
-    CALL_TIMEOUT, FIRST_CALL_TIMEOUT, LINK_TIMEOUT, RECONNECT, RESERVED_FILES, STRANGERS, SUCCESSION,
+    CALL_TIMEOUT, FIRST_CALL_TIMEOUT, LINK_TIMEOUT, RECONNECT, RESERVED_FILES, STACK_BYTES, STRANGERS,
+    SUCCESSION,
 };
+use crate::launch::supervisor::TIMED_OUT;
 use crate::launch::{Program, Site, capacity, signals};
 use crate::shape::{Placement, Shape};
 
@@ -105,7 +109,9 @@ pub fn meet(
     settings: &Settings,
     shape: Shape,
     respawns: usize,
+    time_limit: Option<Instant>,
 ) -> Result<(Site, Meeting)> {
+    let _alarm = time_limit.map(exit_at).transpose()?;
     let client = Client::new(departure, settings, shape, respawns)?;
     let Enrolled { roll, ip, listener, parent } =
         if client.me == 0 { client.preside()? } else { client.enrol()? };
@@ -114,6 +120,18 @@ pub fn meet(
     let interfaces = if client.interfaces.is_empty() { vec![ip.into()] } else { client.interfaces.clone() };
     let listening = Listening { interfaces, ports: client.ports.clone() };
     Ok((roll.site(client.me, client.terms)?, Meeting { listening, parent, children, client }))
+}
+
+/// Ends the launcher at `time`, unless the result has been dropped by then. It has started nothing yet.
+fn exit_at(time: Instant) -> io::Result<Sender<()>> {
+    let (alarm, cancelled) = mpsc::channel();
+    thread_with_stack(STACK_BYTES).spawn(move || {
+        if cancelled.recv_timeout(time - Instant::now()) == Err(RecvTimeoutError::Timeout) {
+            shoal::progress::report("the job has reached its --timeout before all machines had come");
+            std::process::exit(TIMED_OUT.into());
+        }
+    })?;
+    Ok(alarm)
 }
 
 impl Client {

@@ -2,23 +2,22 @@
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::thread;
 use std::time::Instant;
+use std::{io, thread};
 
-use anyhow::{Context, Result};
-use shoal::control::{Keys, PACKET_BYTES};
-use shoal::diagnose::status::{
-    Answer, ControlMessage, JobOverview, Query, Question, open_answer, sign_question,
-};
 use shoal_plan::{Node, Rank};
 
 use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, QUESTION_PERIOD, RETRY_PAUSE, ROUND_TIMEOUT, TRIES};
+use super::{Answer, ControlMessage, Query, Question, open_answer, sign_question};
+use crate::control::{Keys, PACKET_BYTES};
+use crate::directory::{Directory, Secret};
 
 /// A question, and whose agent it goes to.
 pub type Inquiry = (Node, Question);
 
+/// The asking end.
 pub struct Asker<'a> {
-    overview: &'a JobOverview,
+    directory: &'a Directory,
     keys: Keys,
     socket: UdpSocket,
     reply_to: SocketAddr,
@@ -36,17 +35,20 @@ struct Attempt {
 }
 
 impl<'a> Asker<'a> {
-    pub fn new(overview: &'a JobOverview) -> Result<Self> {
-        // The process that gave the overview may be in a container, with a network of its own.
-        let nodes = overview.directory.nodes();
+    /// It asks from the address of `node` if it can. `key` is the owner's.
+    pub fn new(directory: &'a Directory, node: Node, key: &Secret) -> io::Result<Self> {
+        // That node may be in a container, with a network of its own.
+        let nodes = directory.nodes();
         let addresses: Vec<_> =
-            nodes[overview.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip(), 0)).collect();
-        let socket = UdpSocket::bind(&addresses[..]).context("cannot reach the job's network from here")?;
+            nodes[node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip(), 0)).collect();
+        let socket = UdpSocket::bind(&addresses[..]).map_err(|cause| {
+            io::Error::other(format!("cannot reach the job's network from here: {cause}"))
+        })?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
         socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;
         Ok(Self {
-            overview,
-            keys: Keys::of_owner(&overview.key),
+            directory,
+            keys: Keys::of_owner(key),
             reply_to: socket.local_addr()?,
             socket,
             asked: 0,
@@ -64,7 +66,7 @@ impl<'a> Asker<'a> {
 
     /// Like [`ask`](Self::ask), for questions to single ranks.
     pub fn query(&mut self, queries: impl IntoIterator<Item = (Rank, Query)>) -> Vec<Option<Answer>> {
-        let inquiry = |(rank, query)| (self.overview.directory.node_of(rank), Question::For(rank, query));
+        let inquiry = |(rank, query)| (self.directory.node_of(rank), Question::For(rank, query));
         self.ask(&queries.into_iter().map(inquiry).collect::<Vec<_>>())
     }
 
@@ -120,7 +122,7 @@ impl<'a> Asker<'a> {
         let message = ControlMessage { serial: self.asked + index as u64, reply_to: self.reply_to, question };
         let packed = sign_question(&self.keys, node, &message);
         // A datagram that cannot be sent is as good as lost.
-        let _ = self.socket.send_to(&packed, self.overview.directory.agent_address(node));
+        let _ = self.socket.send_to(&packed, self.directory.agent_address(node));
         *attempt = Attempt { tries: attempt.tries + 1, retry_at: Instant::now() + RETRY_PAUSE };
         true
     }
