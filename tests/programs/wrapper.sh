@@ -1,3 +1,4 @@
 #!/bin/sh
-# Is the script in WRAPPER, since a test's arguments can hold no spaces.
-eval "$WRAPPER"
+# Stays between the launcher and a rank.
+"$@"
+exit $?

@@ -130,3 +130,24 @@ fn a_launcher_does_not_wait_for_a_frozen_node_that_the_job_has_ended_without() {
         assert!(!run.status.success(), "{run}");
     }
 }
+
+#[test]
+fn a_machine_that_is_paused_in_mpi_finalize_may_still_write_the_result() {
+    let model = Model::new("finalize 19");
+    let runs = model.job.clone().env("VICTIMS", "2").layout("1x2").run_on_machines(3);
+    // On a busy machine the pause may come before the others have heard that it has reached that call.
+    if runs[1].status.success() && runs[2].status.success() {
+        assert!(runs[0].status.success() && model.has_result(), "{}", runs[0]);
+    }
+}
+
+#[test]
+fn under_slurm_a_task_that_ends_before_start_up_does_not_keep_the_others_waiting() {
+    for (harm, status) in [("start 9", 137), ("start 0", 1)] {
+        let model = Model::new(harm);
+        let job = model.job.env("SHOAL_STARTUP_DEADLINE", "60s");
+        let run = job.run_under_slurm("salloc --quiet --nodes=3 build/prefix/bin/mpiexec");
+        assert!(run.stderr.contains("wait for it in start-up") && !run.stderr.contains("in time"), "{run}");
+        assert_status(run, status);
+    }
+}

@@ -7,7 +7,7 @@ const SOLE_TASK: &str = "srun --ntasks=1";
 /// `wrapper` is a script, whose arguments are the program and its own.
 pub fn wrapped(wrapper: &str, program: &str, arguments: &str) -> Job {
     let words = format!("{} {arguments}", Program::test(program).path().display());
-    Program::at(repository().join("tests/programs/wrapper.sh")).job(&words).env("WRAPPER", wrapper)
+    Program::at(repository().join("tests/programs/given_wrapper.sh")).job(&words).env("WRAPPER", wrapper)
 }
 
 fn run_wrapped(wrapper: &str, program: &str, arguments: &str) -> Run {

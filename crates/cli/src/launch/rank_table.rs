@@ -145,7 +145,11 @@ impl RankTable {
 
     /// The ranks of another machine have run to their end.
     pub fn note_departure(&mut self) {
-        self.departures += 1;
+        // A rank that the job has finished with, and not without, has reached `MPI_Finalize`. It may have yet to write the result.
+        let is_excused =
+            |rank: Rank| self.entries[rank].state == State::Stopped && self.ledger.is_excused(rank);
+        self.departures +=
+            usize::from(!self.ledger.has_finished() || (0..self.entries.len()).any(is_excused));
     }
 
     pub fn has_member_exited(&self) -> bool {

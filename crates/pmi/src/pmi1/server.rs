@@ -22,7 +22,9 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
-    /// [`Status::Joined`](super::Status::Joined). Like the next four, it gets no reply.
+    /// [`Status::Starting`](super::Status::Starting). Like the next five, it gets no reply.
+    Starting,
+    /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
     /// [`Status::Finished`](super::Status::Finished).
     Excuse(Vec<Range<usize>>),
@@ -98,6 +100,7 @@ impl Server {
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "withdraw" => return Some(Action::Withdraw),
+            "starting" => return Some(Action::Starting),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
             "excuse" => {
                 return request.field("runs").map_or(Some(Vec::new()), Self::read_runs).map(Action::Excuse);

@@ -13,6 +13,8 @@ use crate::limits::REQUEST_RUNS;
 /// One thing that a rank can tell. Processes are given by their numbers in the job, in ascending order.
 #[derive(Clone, Copy, Debug)]
 pub enum Status<'a> {
+    /// It has begun start-up, and so waits for every other rank. Only for a launcher that does not serve PMI itself.
+    Starting,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
@@ -55,6 +57,7 @@ impl StatusChannel {
     /// Awaits no reply. A launcher that has gone need not know.
     pub fn tell(&mut self, status: Status) {
         match status {
+            Status::Starting => self.0.notify("starting"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),
             Status::Finished([]) => self.0.notify("excuse"),
             Status::Finished(processes) => self.list("excuse", processes),

@@ -128,6 +128,9 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
     }
+    if let Some(pmi) = pmi.as_deref_mut() {
+        crate::progress::ending::tell_of_start(pmi);
+    }
     match (join_under(&mut pmi, settings, deadline), pmi) {
         // The job may well finish without this process, so its launcher must not count it as a failure.
         (Err(error), Some(pmi)) if settings.join == Join::Alone => {

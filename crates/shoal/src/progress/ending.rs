@@ -92,6 +92,15 @@ pub(super) enum Origin {
     Elsewhere,
 }
 
+/// Slurm lets ranks wait in start-up for one that has ended, so a launcher of Shoal's in front of it must know that they do.
+pub(crate) fn tell_of_start(pmi: &mut dyn Bootstrap) {
+    if Launcher::of(pmi) == Launcher::Slurm
+        && let Some(mut channel) = StatusChannel::from_env()
+    {
+        channel.tell(Status::Starting);
+    }
+}
+
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);

@@ -136,6 +136,7 @@ impl Session {
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
+                Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());
                     self.wrapped = sender.filter(|_| sender != self.outermost).map(Wrapped::new);

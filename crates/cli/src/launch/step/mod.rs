@@ -182,8 +182,9 @@ impl Step {
                 self.roster.hear(rank);
             }
             Record::Output(..) => unreachable!("the relay takes these itself"),
+            Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
-            Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Joined(process)) => self.roster.note_joining(rank, process),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
                 ledger.note_finish(rank);
@@ -211,6 +212,11 @@ impl Step {
     }
 
     fn advance(&mut self, time: Duration) {
+        if let Some((rank, ending)) = self.roster.absentee().filter(|_| self.verdict.is_none()) {
+            say(format_args!("rank {rank} {ending} while others wait for it in start-up; ending the job"));
+            self.verdict = Some(ending.status().max(1));
+            self.abort_grace.get_or_insert(SAVING_GRACE);
+        }
         self.abort_grace = self.abort_grace.map(|grace| grace.saturating_sub(time));
         if self.roster.advance(time) || self.abort_grace == Some(Duration::ZERO) {
             self.set_curfew(Duration::ZERO);

@@ -34,6 +34,8 @@ pub enum Record {
     Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The rank is not stopped.
     Runs,
+    /// The rank has begun start-up, and so waits for all the others.
+    Starts,
     Said(Statement),
     /// The rank has ended, but something that it has started still holds its output.
     Lingers,

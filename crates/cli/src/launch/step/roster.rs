@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_plan::Rank;
 
-use crate::launch::ledger::Ledger;
+use crate::launch::ledger::{Ledger, Process};
 use crate::launch::limits::{STRANDED, TASK_BEAT};
 use crate::launch::wire::Ending;
 
@@ -17,6 +17,11 @@ pub struct Roster {
     heard: BTreeMap<Rank, Duration>,
     withdrawn: BTreeSet<Rank>,
     failed_finalizes: usize,
+    /// How many programs each task has begun to start, and how many have joined their job. A script may run several in turn.
+    starts: BTreeMap<Rank, usize>,
+    joins: BTreeMap<Rank, usize>,
+    /// Of the tasks that have ended, the first with the fewest joins.
+    earliest_end: Option<(usize, Rank, Ending)>,
     /// It stands still while the launcher is suspended, or is behind with the output that records travel among.
     clock: Duration,
     /// A task that has not been heard since this time has missed the end of another. So the job is not merely suspended.
@@ -35,6 +40,9 @@ impl Roster {
             heard: (0..ranks).map(|rank| (rank, Duration::MAX)).collect(),
             withdrawn: BTreeSet::new(),
             failed_finalizes: 0,
+            starts: BTreeMap::new(),
+            joins: BTreeMap::new(),
+            earliest_end: None,
             clock: Duration::ZERO,
             outlived: None,
             deserted: None,
@@ -44,6 +52,21 @@ impl Roster {
 
     pub fn hear(&mut self, rank: Rank) {
         self.heard.entry(rank).and_modify(|time| *time = self.clock);
+    }
+
+    pub fn note_start(&mut self, rank: Rank) {
+        *self.starts.entry(rank).or_default() += 1;
+    }
+
+    pub fn note_joining(&mut self, rank: Rank, process: Process) {
+        *self.joins.entry(rank).or_default() += 1;
+        self.ledger.note_joining(rank, process);
+    }
+
+    /// A task that has ended, and that others wait for in start-up.
+    pub fn absentee(&self) -> Option<(Rank, Ending)> {
+        let (joins, rank, ending) = self.earliest_end?;
+        self.starts.values().any(|&starts| starts > joins).then_some((rank, ending))
     }
 
     pub fn withdraw(&mut self, rank: Rank) {
@@ -59,6 +82,9 @@ impl Roster {
     pub fn end(&mut self, rank: Rank, ending: Ending, was_asked: bool) {
         let (last_heard, has_withdrawn) = (self.heard.remove(&rank), self.withdrawn.contains(&rank));
         self.ledger.end(rank, ending, has_withdrawn);
+        self.starts.remove(&rank);
+        let this_end = (self.joins.remove(&rank).unwrap_or(0), rank, ending);
+        self.earliest_end = self.earliest_end.into_iter().chain([this_end]).min_by_key(|&(joins, ..)| joins);
         if has_withdrawn {
             return;
         }

@@ -77,8 +77,10 @@ fn attend(mut command: Command) -> io::Result<Ending> {
             pipes.drain();
         }
         for request in session.serve(&mut server, &mut pipes.chunk) {
-            if let Request::Note(statement) = request {
-                Record::Said(statement).send();
+            match request {
+                Request::Note(statement) => Record::Said(statement).send(),
+                Request::Barrier => Record::Starts.send(),
+                Request::Init(_) | Request::Unknown(_) => {}
             }
         }
         if let Some(ending) = ending {
