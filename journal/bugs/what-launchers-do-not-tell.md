@@ -27,3 +27,7 @@ Those launchers also own the status of a node that is lost after `MPI_Finalize`.
 
 **SIGTERM to a job that a node had joined hung the launcher.** In 52 jobs, with and without an earlier crash, every launcher that got the signal ended within 3 s.
 A newcomer that had taken a rank and got no signal waited for spares until `SHOAL_OUTAGE_DEADLINE`, as any survivor does.
+
+**One rank's `MPI_Finalize` failed after a suspension of the whole job** (seed 19700 of the audit). It passed ten more runs.
+
+**`shoal status` named a straggler in a healthy job with halos.** It named none in 12 such jobs of 32 ranks, on four cores at a load of about 40.
