@@ -66,7 +66,10 @@ impl Roster {
     /// A task that has ended, and that others wait for in start-up.
     pub fn absentee(&self) -> Option<(Rank, Ending)> {
         let (joins, rank, ending) = self.earliest_end?;
-        self.starts.values().any(|&starts| starts > joins).then_some((rank, ending))
+        // A wrapper may have kept that task from saying anything, so only a start-up that is not over counts.
+        let waits =
+            |(other, &starts): (&Rank, &usize)| starts > joins && Some(&starts) > self.joins.get(other);
+        self.starts.iter().any(waits).then_some((rank, ending))
     }
 
     pub fn withdraw(&mut self, rank: Rank) {
@@ -129,6 +132,17 @@ mod tests {
         assert!(!roster.advance(STRANDED * 10));
         roster.end(0, ending, false);
         roster.advance(STRANDED * 10)
+    }
+
+    #[test]
+    fn a_task_that_has_ended_without_a_word_is_missed_only_in_start_up() {
+        let mut roster = Roster::new(2, false, true);
+        roster.note_start(0);
+        roster.note_joining(0, 0);
+        roster.end(1, Ending::Exited(0), false);
+        assert_eq!(roster.absentee(), None);
+        roster.note_start(0);
+        assert_eq!(roster.absentee(), Some((1, Ending::Exited(0))));
     }
 
     #[test]
