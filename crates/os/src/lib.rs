@@ -31,6 +31,7 @@ pub mod offspring;
 pub mod open_files;
 pub mod own_libraries;
 pub mod pmix;
+pub mod private_socket;
 pub mod process;
 pub mod quarantine;
 mod racy;

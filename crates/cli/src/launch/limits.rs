@@ -16,6 +16,9 @@ pub const NODE_FILES: usize = shoal::control::ControlFiles::COUNT;
 /// Descriptors set aside for a proxy's or the supervisor's own use. They cover a proxy's first node.
 pub const RESERVED_FILES: usize = 32;
 
+/// How many of those it may need once the job runs, to look for processes or to respawn one.
+pub const LATER_FILES: u64 = 16;
+
 /// The caller's thread, the service thread and the heartbeat thread.
 pub const RANK_THREADS: usize = 3;
 
@@ -122,7 +125,7 @@ pub const BEAT: Duration = Duration::from_millis(500);
 /// How often a supervisor that has lost all its ranks asks its neighbours whether they still run.
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A machine tells the others of at most one crash in this time, since all ranks of a large job may crash at once.
+/// A machine tells the others of at most one crash and one departure in this time, since all ranks of a large job may end at once.
 pub const CRASH_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a task of Slurm's stays after its rank's crash. Slurm might otherwise kill the node's witness before that has spoken.

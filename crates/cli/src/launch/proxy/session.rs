@@ -136,6 +136,7 @@ impl Session {
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
+                Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());
                     self.wrapped = sender.filter(|_| sender != self.outermost).map(Wrapped::new);
@@ -146,7 +147,7 @@ impl Session {
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {
                     if let Some(wrapped) = &mut self.wrapped {
-                        wrapped.last_word = Some(status);
+                        wrapped.last_word = wrapped.last_word.max(Some(status));
                     }
                 }
                 Action::Abort(code) => {
