@@ -95,8 +95,11 @@ fn equal_limits_make_room_for_every_connection_and_leave_the_program_the_rest() 
 
 #[test]
 fn the_limit_is_not_lowered_onto_the_numbers_in_use() {
-    let job = Program::test("file_limit").job("connects_with_few_files").layout("20x1");
-    job.open_files(48).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+    // With some files of the program's own, the numbers in use reach to where the limit would be lowered.
+    for own_files in ["0", "3", "6"] {
+        let job = Program::test("file_limit").job("connects_with_few_files").layout("20x1").open_files(48);
+        job.env("OWN_FILES", own_files).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+    }
 }
 
 #[test]
@@ -128,4 +131,16 @@ fn a_thread_at_the_limit_gets_no_higher_number_while_connections_are_made() {
 #[test]
 fn a_child_that_is_forked_while_connections_are_made_has_the_programs_limit() {
     passes_with_room_above_the_limit("12x1", "forks");
+}
+
+#[test]
+fn a_program_that_replaces_a_descriptor_as_a_file_is_opened_gets_none_of_its_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let own = folder.path().join("own");
+    std::fs::write(&own, "").unwrap();
+    let job = Program::test("usurper").job("races_with_an_open").layout("1x1");
+    let run = job.env("OWN", own.to_str().unwrap()).run();
+    let contents = [own.with_extension("tide"), own].map(|it| std::fs::read_to_string(it).unwrap());
+    assert_eq!(contents, ["tide", ""]);
+    run.assert_passed();
 }

@@ -65,6 +65,19 @@ fn nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out() {
 }
 
 #[test]
+fn the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed() {
+    for case in ["stores_of_a_failed_ranks_offspring", "stores_of_a_failed_ranks_offspring 1"] {
+        assert_eq!(run("1x3", case).assert_passed_with_status(0), 2);
+    }
+}
+
+#[test]
+fn a_barrier_does_not_overtake_the_end_of_an_access_epoch() {
+    let job = Program::test("window_completion").job("test_after_a_barrier 100").layout("2,3");
+    job.options("--loss 2").run().assert_passed();
+}
+
+#[test]
 fn a_store_beside_a_long_put_does_not_fail_the_window() {
     passes_on("1x20", "block", "window_completion", "store_beside_a_long_put");
 }
@@ -89,6 +102,26 @@ fn a_cycle_of_locks_that_nobody_can_leave_fails_the_window() {
     for layout in ["1,2,1", "1,3", "4x1"] {
         passes_on(layout, "block", "lock_order", "lock_all_between_ordered_locks 1");
     }
+}
+
+#[test]
+fn a_cycle_of_locks_inside_a_node_fails_the_window() {
+    passes_on("1,3", "block", "lock_order", "lock_all_beside_a_chain_of_locks");
+}
+
+#[test]
+fn a_cycle_of_locks_fails_the_window_though_ranks_have_other_threads() {
+    passes_on("4x1", "block", "lock_order", "cycle_beside_idle_threads");
+}
+
+#[test]
+fn a_lock_whose_thread_computes_is_in_no_cycle() {
+    passes_on("2x1", "block", "lock_order", "threads_wait_for_busy_holders");
+}
+
+#[test]
+fn a_window_outlasts_the_pause_of_a_member_that_nobody_needs() {
+    passes_on("3x1", "block", "lock_order", "work_beside_a_paused_rank");
 }
 
 #[test]

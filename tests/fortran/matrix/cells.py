@@ -1,9 +1,15 @@
 """The axes of the matrix, and the program of each cell."""
 
 import itertools
+import os
+import subprocess
 from dataclasses import dataclass
 
 from forms import BUFFERS, KINDS, Buffer
+
+GFORTRAN = os.environ.get("FC", "gfortran")
+# Such a compiler has faults that gfortran 12 has not.
+IS_RECENT = int(subprocess.check_output([GFORTRAN, "-dumpversion"]).split(b".")[0]) > 12
 
 BINDINGS = {
     "mpif.h": "implicit none\ninclude 'mpif.h'",
@@ -85,15 +91,22 @@ class Cell:
             self.form.split("_")[0],
             "bare" if has_plain_header or self.binding == "only" or self.form.startswith("addressed_") else "described",
         }
+        if IS_RECENT:
+            traits.add("recent")
         if "described" in traits and (self.binding == "mpif.h" or self.build == "by-hand" or "associated" in traits):
             traits.add("native")
         return traits | set(CALLS[self.call][0].split() if self.form in BUFFERS else ())
+
+    def has_unchecked_strings(self) -> bool:
+        """Whether the library sees an array of strings that the plug-in has not."""
+        has_strings = any(word in self.form for word in ("words", "deferred", "substrings")) and "element" not in self.form
+        return has_strings and {"by-hand", "described"} <= self.traits()
 
     def may_be_refused(self) -> bool:
         limits = (BUFFERS.get(self.form) or KINDS[self.form]).limits.split()
         if self.form in KINDS and self.build == "by-hand":
             limits.append("wide")
-        return any(set(limit.split("+")) <= self.traits() for limit in limits)
+        return self.has_unchecked_strings() or any(set(limit.split("+")) <= self.traits() for limit in limits)
 
     def crashes_gfortran(self) -> bool:
         """Whether gfortran 12 may die of an internal error."""

@@ -7,7 +7,9 @@
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "some serves only `finish`"))]
 
 mod activity;
+mod appeal;
 mod attempt;
+mod broken_pipe;
 mod cpp;
 pub mod disguise;
 #[cfg(target_arch = "x86_64")]
@@ -43,11 +45,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
+pub use self::appeal::{is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
+pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
-pub use self::shield::{hide_crash, raise_shield};
+pub use self::shield::{hide_crash, is_linked_with, raise_shield};
+pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::with_streams_of;
 pub use self::vigil::exit_with_last_thread;
@@ -122,6 +127,11 @@ pub fn register_exit_handler() {
     activity::prepare();
     // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
     REGISTERED.call_once(|| unsafe { _ = on_exit(handle, std::ptr::null_mut()) });
+}
+
+/// False before [`watch`], and in a child from `fork`.
+pub fn is_watched() -> bool {
+    own_watch().is_some()
 }
 
 fn own_watch() -> Option<&'static Watch> {

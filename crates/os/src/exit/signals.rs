@@ -53,7 +53,7 @@ pub fn catch() {
     }
 }
 
-fn action_for(signal: c_int) -> libc::sigaction {
+pub(super) fn action_for(signal: c_int) -> libc::sigaction {
     // SAFETY: zeroes are a valid `sigaction`, and the call only fills it in.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
@@ -165,7 +165,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
     // The program has since installed a handler that calls the one before it. It sees a request's only if it has loaded
     // the library late, and most such programs would not have called the default.
     let is_chained = action_for(signal).sa_sigaction != own_handler();
-    if is_chained && !FAULTS.contains(&signal) {
+    if is_chained && !FAULTS.contains(&signal) || is_request && super::appeal::lodge(signal) {
         return;
     }
     // SAFETY: the kernel passes it, and a timer's has a value. A handler of the program's may pass anything.

@@ -31,8 +31,9 @@ mod limits;
 mod modex;
 mod node_leader;
 pub mod node_monitor;
-mod outlet;
+pub(crate) mod outlet;
 mod program;
+pub mod rank_monitor;
 mod records;
 mod sample;
 pub mod settings;
@@ -126,6 +127,9 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     }
     if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
+    }
+    if let Some(pmi) = pmi.as_deref_mut() {
+        crate::progress::ending::tell_of_start(pmi);
     }
     match (join_under(&mut pmi, settings, deadline), pmi) {
         // The job may well finish without this process, so its launcher must not count it as a failure.
@@ -336,7 +340,9 @@ fn hand_over(
     processes: usize,
     is_needed: bool,
 ) {
-    let lever = Task::find(processes).filter(|task| task.hides_crashes).map(|task| task.lever);
+    let lever = Task::find(processes > 1)
+        .filter(|task| task.hides_crashes && (processes > 1 || is_needed))
+        .map(|task| task.lever);
     if !is_needed && lever.is_none() {
         return;
     }

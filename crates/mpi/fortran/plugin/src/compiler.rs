@@ -9,6 +9,7 @@ use std::{env, fs, io};
 
 use tempfile::TempDir;
 
+use crate::code::{self, Code};
 use crate::procedure::Procedure;
 use crate::tree::{self, Call};
 
@@ -37,6 +38,8 @@ pub struct Compiler {
     scratch: TempDir,
     /// The runs with these write the program's own modules, which hand them on to files that they may not suit.
     pub of_modules: Descriptors,
+    /// Whether the last translation calls `MPI_Sizeof` without an interface.
+    has_bare_sizeof: bool,
 }
 
 impl Compiler {
@@ -55,6 +58,7 @@ impl Compiler {
             bindings,
             scratch: scratch()?,
             of_modules: Descriptors::Native,
+            has_bare_sizeof: false,
         };
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
@@ -135,9 +139,13 @@ impl Compiler {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
+        if self.has_bare_sizeof {
+            // Optimising at link time would drop what is added to the assembly.
+            command.arg("-fno-lto");
+        }
         let status = command.status()?;
         if status.success() {
-            self.refer_to_plain_names(calls)?;
+            self.add_to_assembly(calls)?;
         }
         status
             .code()
@@ -146,9 +154,13 @@ impl Compiler {
     }
 
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
-    fn refer_to_plain_names(&self, calls: &[Call]) -> io::Result<()> {
+    /// And `blocks.c` looks for a block that marks a bare `MPI_Sizeof`.
+    fn add_to_assembly(&self, calls: &[Call]) -> io::Result<()> {
         let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
-        let lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
+        let mut lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
+        if self.has_bare_sizeof {
+            lines += "\t.comm\tshoal_bare_sizeof_,4,4\n";
+        }
         match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
             Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
             Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
@@ -159,14 +171,16 @@ impl Compiler {
     }
 
     /// The file's MPI calls with buffers. None if it does not compile.
-    pub fn calls(&self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
+    pub fn calls(&mut self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
         if self.last("-E").or(self.last("--help")).or(self.last("--version")).is_some() {
             return Ok(Some(Vec::new()));
         }
         let left_out = ["-o", "-fdump-", "-fc-prototypes"];
         let mut translate = self.translation(descriptors, &left_out)?;
-        let Some(code) = output(translate.arg("-fdump-tree-original=stdout"))? else { return Ok(None) };
-        if Procedure::called_in(&code).next().is_none() {
+        let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
+        self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
+        let procedures = || code.callees().filter_map(Procedure::named);
+        if procedures().next().is_none() {
             return Ok(Some(Vec::new()));
         }
 
@@ -178,8 +192,8 @@ impl Compiler {
             None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
             whole => whole,
         };
-        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default());
-        match Procedure::called_in(&code).find(|it| !seen.contains(it.specific_name)) {
+        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default(), code.unset_arrays());
+        match procedures().find(|it| !seen.contains(it.specific_name)) {
             None => Ok(Some(calls)),
             Some(unseen) => Err(io::Error::other(format!(
                 "gfortran fails to print the parse tree of {}, which calls {}. A labelled END IF or END SELECT in an included \
