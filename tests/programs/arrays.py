@@ -1,5 +1,6 @@
 """Treats a protected array in the way that the argument names, and commits."""
 
+import pickle
 import sys
 
 import numpy as np
@@ -8,7 +9,10 @@ import shoal_checkpoint  # type: ignore[import-not-found]
 
 def model() -> None:
     field = np.zeros((3, 4))
+    if "received" in sys.argv:
+        field = pickle.loads(pickle.dumps(field, protocol=5))
     shoal_checkpoint.protect(field=field[1:])
+    shoal_checkpoint.commit()
     if sys.argv[1] == "rebound":
         field = field + 1
     else:

@@ -181,6 +181,9 @@ fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
     let moved = run("moved");
     assert!(moved.status.success(), "{moved}");
     assert_failed(&run("rebound"), "has dropped the array field");
+    let received = run("moved received");
+    assert!(received.status.success(), "{received}");
+    assert_failed(&run("rebound received"), "has dropped the array field");
     assert_failed(&run("transposed"), "has changed its order in memory");
     assert_failed(&run("masked"), "has a mask");
 }

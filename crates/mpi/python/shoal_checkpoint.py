@@ -2,6 +2,7 @@
 
 import ctypes
 import sys
+from array import ArrayType
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -69,9 +70,19 @@ def _is_numpy(array: Any) -> bool:
 
 
 def _owner(array: Any, view: MPI.buffer) -> Any:
-    while _is_numpy(array) and not array.flags.owndata:
-        array = array.base
+    while isinstance(array, memoryview) or (_is_numpy(array) and not array.flags.owndata):
+        array = array.obj if isinstance(array, memoryview) else array.base
+    if isinstance(array, (bytearray, ArrayType)) and view.nbytes:
+        return memoryview(array)
     return array if _is_numpy(array) else view
+
+
+def _is_dropped(name: str) -> bool:
+    """Whether only this module refers to the array's owner. Each count is compared with that of an object which is held in the same way."""
+    unshared: dict[str, Any] = {"owner": object(), "view": memoryview(bytearray())}
+    if isinstance(_owners[name], memoryview):
+        return sys.getrefcount(_owners[name].obj) == sys.getrefcount(unshared["view"].obj)
+    return _is_numpy(_owners[name]) and sys.getrefcount(_owners[name]) == sys.getrefcount(unshared["owner"])
 
 
 def protect(**arrays: Any) -> None:
@@ -90,9 +101,8 @@ def protect(**arrays: Any) -> None:
 
 def commit() -> None:
     """Makes a checkpoint of the protected arrays. All ranks call it."""
-    unshared = {"": object()}
     for name in _owners:
-        if _is_numpy(_owners[name]) and sys.getrefcount(_owners[name]) == sys.getrefcount(unshared[""]):
+        if _is_dropped(name):
             raise ValueError(f"the program has dropped the array {name}; change it in place, or protect None for it")
     _check(_library.MPIX_Checkpoint_commit())
 
