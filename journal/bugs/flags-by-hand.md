@@ -1,18 +1,14 @@
 # A build with flags by hand lacks the plug-in, and can pass wrong elements
 
-Found by [the matrix](../../tests/fortran/matrix). It is mended in part.
+Found by [the matrix](../../tests/fortran/matrix). It is open.
 
 **How it shows.** With `gfortran -IPREFIX/include`, the buffers that the plug-in would refuse give wrong data or crash. Of 977 such cells, 567 were right, 206 refused, 12 crashed gfortran, and 192 were wrong or crashed.
 The matrix is mostly rare forms. 155 of the 192 are calls without an interface, and 111 of those keep an address.
 
-**Fix.** With the modules, the library knows that the plug-in did not run, and sees what kind of buffer it has. It now refuses any array of strings there.
-The descriptor of a misplaced `names(2:3)` differs from that of a right `fixed(1:2)` only in its address (measured).
+**Tried and undone.** With the modules, the library knows that the plug-in did not run, so it refused every array of strings there. The descriptor of a misplaced `names(2:3)` differs
+from that of a right `fixed(1:2)` only in its address (measured). An independent trial showed that this ends the usual `character :: buffer(100)` of `MPI_Pack`, which is far more common than the fault.
 
-**Test.** `without_the_plug_in_a_module_refuses_an_array_of_strings_since_it_may_be_such_a_section`.
-
-**Cost.** Such a build must add the flag, or pass `names(1)`, even where the array is right. One such file brings the rule to the whole process.
-
-**Still open.** For the other faults, the buffers in doubt are all buffers: [the test](../../tests/known/flags_by_hand_pass_wrong_elements) passes an address that any right call might.
+**Why it stays.** For the other faults, the buffers in doubt are all buffers: [the test](../../tests/known/flags_by_hand_pass_wrong_elements) passes an address that any right call might.
 
 | Way | Outcome |
 |---|---|

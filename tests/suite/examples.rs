@@ -54,11 +54,11 @@ fn the_examples_wait_out_an_outage() {
     let script = repository().join("examples/python/pi.py");
     let pi = Program::at(built("python/bin/python", "make mpi4py")).job(script.to_str().unwrap());
     thread::scope(|scope| {
-        for job in [model, survive, pi] {
-            scope.spawn(|| {
+        // The model sleeps 100,000 times, which takes three minutes on a busy machine even with no fault.
+        for (job, limit_s) in [(model, 1200), (survive, 300), (pi, 300)] {
+            scope.spawn(move || {
                 let job = job.layout("2x1").options("--fault cut:link=0-1@500ms --fault heal@22s");
-                // The model sleeps 100,000 times, which takes three minutes on a busy machine even with no fault.
-                let run = job.out_of_turn(Duration::from_secs(1200)).run();
+                let run = job.out_of_turn(Duration::from_secs(limit_s)).run();
                 assert!(run.stderr.contains("heal@22s applied"), "{run}");
                 assert!(run.status.success() && !run.stderr.contains("giving up"), "{run}");
             });

@@ -212,15 +212,6 @@ fn nor_does_a_section_of_strings_of_deferred_length_that_gfortran_would_misplace
 }
 
 #[test]
-fn without_the_plug_in_a_module_refuses_an_array_of_strings_since_it_may_be_such_a_section() {
-    for (_, binding) in &BINDINGS[1..] {
-        let run = built_by_shell("strings.F90", BY_HAND, binding);
-        assert_refused(&run("section"), "-fplugin");
-        assert_eq!(run("element").stdout, "salt\nsalt\n");
-    }
-}
-
-#[test]
 fn nor_without_an_interface_does_an_associate_name_that_may_have_gaps() {
     let with = |flag, selector| compile("associated.F90", flag, &format!("-DSELECTOR={selector}"));
     for selector in ["u(column,:)", "u(::2,1)", "u(1:2,:)", "shaped", "held%borrowed", "held%owned(1,:)"] {

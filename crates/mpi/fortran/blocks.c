@@ -4,7 +4,6 @@
 void mpi_shoal_note_block(const char *name, const void *address);
 void mpi_shoal_note_flags(const void *address);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
-void mpi_shoal_note_unchecked_strings(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
 /* Only the modules that are found without the plug-in have this block. See src/kinds.rs. */
@@ -40,10 +39,8 @@ __attribute__((constructor(101))) static void note_blocks(void) {
 
     static const char here;
     mpi_shoal_note_flags(&here);
-    if (shoal_unknown_flags_) {
+    if (shoal_unknown_flags_)
         mpi_shoal_note_unknown_flags();
-        mpi_shoal_note_unchecked_strings();
-    }
     if (shoal_unknown_flags_ || shoal_bare_sizeof_)
         mpi_shoal_note_bare_sizeof();
 

@@ -68,7 +68,10 @@ impl Parked {
     pub fn check_unread(all: &[Self], spared: &OsStr) -> io::Result<()> {
         let files = if all.is_empty() { Vec::new() } else { list(spared)? };
         match all.iter().find(|parked| parked.may_have_been_read(&files)) {
-            Some(parked) => Err(io::Error::other(format!("a read has found nothing: {}", parked.advice()))),
+            Some(parked) => Err(io::Error::other(format!(
+                "a read has found nothing, or may have before a close: {}",
+                parked.advice()
+            ))),
             None => Ok(()),
         }
     }

@@ -202,7 +202,9 @@ impl Transport<Memory> for Port {
         cut_burst_short,
         is_stuck,
         note_received,
-        check_reach
+        check_reach,
+        test_links,
+        longest_stall
     );
 }
 

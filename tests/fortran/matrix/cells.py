@@ -97,16 +97,11 @@ class Cell:
             traits.add("native")
         return traits | set(CALLS[self.call][0].split() if self.form in BUFFERS else ())
 
-    def has_unchecked_strings(self) -> bool:
-        """Whether the library sees an array of strings that the plug-in has not."""
-        has_strings = any(word in self.form for word in ("words", "deferred", "substrings")) and "element" not in self.form
-        return has_strings and {"by-hand", "described"} <= self.traits()
-
     def may_be_refused(self) -> bool:
         limits = (BUFFERS.get(self.form) or KINDS[self.form]).limits.split()
         if self.form in KINDS and self.build == "by-hand":
             limits.append("wide")
-        return self.has_unchecked_strings() or any(set(limit.split("+")) <= self.traits() for limit in limits)
+        return any(set(limit.split("+")) <= self.traits() for limit in limits)
 
     def crashes_gfortran(self) -> bool:
         """Whether gfortran 12 may die of an internal error."""

@@ -6,8 +6,6 @@
 //! With its own, gfortran either passes a right copy or shows that the elements are components, so the doubtful cases can be refused.
 
 use std::ffi::c_int;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use crate::handle::Handle;
 use crate::number::Number;
@@ -62,15 +60,6 @@ unsafe fn parts<'a>(descriptor: Ref) -> (&'a Descriptor, &'a [Dimension]) {
     unsafe { (&*descriptor, array((&raw const (*descriptor).dimensions).cast(), (*descriptor).rank)) }
 }
 
-/// Whether some file has used a module without the plug-in, which alone can see a misplaced section of `character(:)`.
-static ARE_STRINGS_UNCHECKED: AtomicBool = AtomicBool::new(false);
-
-/// Called by `blocks.c`.
-#[unsafe(no_mangle)]
-extern "C" fn mpi_shoal_note_unchecked_strings() {
-    ARE_STRINGS_UNCHECKED.store(true, Relaxed);
-}
-
 /// Ends the job if the address may not be that of the program's data, now or for as long as the call `keeps_address`.
 pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
     // SAFETY: the caller's contract. A C descriptor has its attribute and type in the high bytes of this word.
@@ -101,12 +90,6 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
         refuse(
             "gfortran has lost the length of a buffer's strings, as it may for a component of character(:); \
              pass its first element, or copy it to an array of a fixed length",
-        );
-    }
-    if head.type_code == CHARACTER && ARE_STRINGS_UNCHECKED.load(Relaxed) {
-        refuse(
-            "a file was compiled without Shoal's plug-in, so an array of strings may be a section that gfortran has \
-             misplaced; compile with mpifort, or with the -fplugin that mpifort -show prints, or pass its first element",
         );
     }
     // The program's own arrays are passed with bounds from 1, and the compiler's copies with bounds from 0.
