@@ -138,6 +138,10 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [forecast](forecast.md): the main job at full size, simulated.
 - [real-machines](real-machines.md): speed and faults off the emulator.
 - [changed-tests](changed-tests.md): independent verdicts on the tests that changed since the last release.
+- [eased-tests](eased-tests.md): the verdict on each test that was eased before the last release.
+- [record-at-size](record-at-size.md): a record of 303 jobs with few files, held against each promise.
+- [mixtures](mixtures.md): a seeded mixture of calls on real processes, and the bugs that it finds.
+- [core-leftovers](core-leftovers.md), [detector-limits](detector-limits.md) and [unusual-programs](unusual-programs.md): why the remaining known issues are open.
 - [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
 

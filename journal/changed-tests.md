@@ -40,3 +40,30 @@ Of the 15 that pass, most guard against a bug that a later fix had made. So the 
 | `a_build_that_only_records_its_widening_flag_is_right_or_refused` | It holds on to what the release did right, so it passes on both |
 | `test_a_signal_ends_a_launcher_whose_news_nobody_hears` | Its bug came after the release. It was not run on that code |
 | `test_a_link_that_is_slow_for_a_while_costs_no_error_and_no_device` | It had never failed. Its link is now slow for 45 s, not 30, and it runs on for 15 s. Then 2 runs of 6 fail with the release, and 0 of 8 with the fix |
+
+## Changes since 9c28e122
+
+A model that wrote none of these changes judged them by reading. After that, the refusal of arrays of strings was undone, the Fortran and Python examples got their 300 s back,
+and the case of `mpirun`'s deadlock got its checks of the status and the output back. The other looser rows stand.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `launcher_of_another_build_loses_survivors` | Deleted. The suite has a renamed copy of today's build | **Looser.** Status 0 was a wrong demand of 0.1.0, whose help promises the first cause's status. But nothing now runs a real earlier release, and a first fix passed with the copy and failed with those. Keep the case: demand both survivors, and the status of that release's own launcher |
+| `error_late_after_two_faults` | Deleted. `in_a_row.rs` sweeps 30 delays with the same 10 s | **Looser:** only simulated. Keep the real transposes as a test that must pass |
+| `status_searches_every_descriptor` | Deleted. A test counts the descriptors that are read | **Looser:** it finds no job and has no limit of 5 s. Keep the old case as a large test that must pass |
+| `the_examples_wait_out_an_outage` | 1,000 legs for 30, but 1,200 s for 300 | **Looser** in time, also for the Fortran and Python examples, whose work is unchanged. Give those, and a run of 30 legs, 300 s again |
+| `so_it_does_if_open_mpi_lets_ranks_fail` | Ignored before. Now `tolerant_mpirun_deadlocks_in_an_abort`, with 60 jobs | **Looser,** though better at the hang. Demand status 7 or 137, an empty standard output and "code 7" again, and count a miss as a failure |
+| The matrix's `has_unchecked_strings` | With modules and flags by hand, any array of strings may be refused | **Looser.** Cells such as `words` and `deferred` were valid tests. It is the recorded cost of a fix for wrong data. Hold one such cell to the right result, as a known issue that is expected to fail |
+| The loss of an interface, the Fortran storm, and stalls less waits for a core (4.7, 4.25, 4.12) | Eased earlier, and not restored | **Still looser.** Restore the 5 s or list it with a test, run the 10,000 steps as a long test, and show that the stall's test can fail |
+| `status_rule.rs` | Real cuts for emulated ones, under all launchers, with more demands | As strict, and stricter. Its new excuse takes any two machines with status 0, and should name the two that were not cut off |
+| The oracle `was_outvoted` | It checks times, but needs no withdrawal | Rightly replaced: it still demands a true majority, and now a cut at the eviction |
+| `idle_members_pause_ends_a_window_job` | A suite test with a pause of 11 s for 14 | Rightly replaced: the old pause ran into `MPI_Win_free`, which needs that rank. 11 s is still beyond the 8.7 s that showed the bug |
+| `associated_bracketed_parts`, and its case for gfortran 16 | It may be refused after gfortran 12 | Rightly replaced for 16, which miscompiles it. Wrong data still fails. Nothing shows that 13 to 15 need the excuse |
+| `a_long_transpose_in_bad_weather_ends_in_time` | Ignored and failing before. Now among the slow seeds | Rightly replaced: the same seed and limit, and any other reason fails the test |
+| A stuck message on a forgotten communicator | The sender's success is no longer demanded | Rightly replaced: that was the bug, and its error is now demanded by a test that is expected to fail |
+| Three tests in the agents' `budget.rs` | Expected to fail at 200 | As strict: exceeding 440 or 330 still fails them |
+| The audit's doctored error of `MPI_Finalize` | It comes 7 s later | As strict: the checker is tighter, and a new record covers the short cut |
+| The cases of the early message and the closed stream | They now show what is left of those bugs | As strict: `rollback.rs` has both old triggers |
+| Eleven other deleted cases: a forked child, an early crash, `head`, `_exit`, two cycles of locks, libfabric's files, a racing thread, `mlockall`, `MPI_Sizeof`, mpi4py | Each became a suite test | Rightly replaced: each keeps its trigger, and must now pass. A signal stands for the thread, and calls by hand for the old object |
+| The oracles of the budget and of damage, `recoveries.rs`, `growing_tags`, `files.c`, `windows.c`, the slow libfabric link, the tidal model, `so_is_a_dead_node`, and seven tests that were expected to fail | Excuses went, or demands were added | As strict, and stricter |
+| The soak's mix | Seeds with every call have 29% for 39%, and new ones with windows 10% | As strict: the same oracles. Some indices now give other seeds |
