@@ -1,4 +1,4 @@
-/* A resilient loop of three ranks, which loses rank 1 in the way that the argument names. */
+/* A resilient loop of three ranks, which loses one in the way that the argument names. */
 #include "check.h"
 
 #include <signal.h>
@@ -14,10 +14,12 @@ static int pass(void *way) {
     int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
     if (is_replacement && strcmp(way, "exits") == 0)
         exit(2);
+    if (rank == 0 && strcmp(way, "input-inside") == 0)
+        getchar();
     if (error || has_replacement)
         return error;
     MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
-    if (rank != 1)
+    if (rank != (strstr(way, "input") && !getenv("KEEP_FIRST") ? 0 : 1))
         return MPI_Barrier(WORLD);
     if (strcmp(way, "exit") == 0)
         exit(2);
@@ -29,6 +31,8 @@ static int pass(void *way) {
         while (!has_heard)
             usleep(1000);
         sleep(1);
+        if (getenv("OBEY"))
+            exit(atoi(getenv("OBEY")));
     } else if (strcmp(way, "all") == 0) {
         kill(pids[0], SIGKILL);
         kill(pids[2], SIGKILL);
@@ -44,6 +48,8 @@ int main(int argc, char **argv) {
     CHECK(signal(SIGUSR2, hear) == SIG_DFL, "MPI_Init has left a signal ignored");
     if (getenv("SIGNAL"))
         signal(SIGTERM, hear);
+    if (strcmp(argv[1], "input-before") == 0)
+        getchar();
     CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
     puts("finished");
     return MPI_Finalize();

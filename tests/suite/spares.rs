@@ -172,3 +172,80 @@ fn nor_does_the_launcher_wait_for_one_once_all_members_have_died() {
     let run = job.env("VICTIMS", "0x7").options("--respawn").run();
     assert!(run.status.code() == Some(137) && !run.stdout.contains("waited"), "{run}");
 }
+
+/// Runs `lines` in a new folder, with `shoal` in `PATH` and `relieved.c` in `$RELIEVED`. Returns the status and the errors.
+fn in_shell(lines: &str) -> (Option<i32>, String) {
+    let (folder, prefix) = (TempDir::new().unwrap(), built("prefix", "make"));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("PATH=$1/bin:$PATH; {lines}"), "sh"]).arg(&prefix).current_dir(&folder);
+    shell.env("RELIEVED", Program::test("relieved").path()).env("LD_LIBRARY_PATH", prefix.join("lib"));
+    let output = shell.output().unwrap();
+    (output.status.code(), String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[test]
+fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
+    for spares in ["--spares 1", "--respawn"] {
+        for (command, is_refused) in [
+            ("$RELIEVED input-before < input", true),
+            ("$RELIEVED input-inside < input", true),
+            ("$RELIEVED input-unread < input", false),
+            ("$RELIEVED input-before < /dev/null", false),
+            ("env KEEP_FIRST=1 $RELIEVED input-before < input", false),
+        ] {
+            let (status, errors) = in_shell(&format!(
+                "echo 5 > input; shoal run --timeout 120 --layout 3x1 {spares} -- {command}"
+            ));
+            let outcome = (status != Some(0), errors.contains("has read standard input"));
+            assert_eq!(outcome, (is_refused, is_refused), "{spares} {command}: {errors}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_obeys_a_request_to_end_is_neither_respawned_nor_waited_for() {
+    for code in [3, 255] {
+        let (status, errors) = in_shell(&format!(
+            "SIGNAL=TERM OBEY={code} shoal run --timeout 120 --layout 3x1 --respawn $RELIEVED signal"
+        ));
+        assert!(status == Some(code) && errors.contains("0 spares are left"), "{status:?}: {errors}");
+    }
+}
+
+#[test]
+fn a_respawned_process_must_have_the_same_python_script_whatever_its_name() {
+    let text = "import os, shoal_checkpoint
+from mpi4py import MPI
+def model() -> None:
+    MPI.COMM_WORLD.Barrier()
+    if os.environ['PMI_RANK'] == '1' and not os.environ.get('SHOAL_JOIN'):
+        with open(__file__, 'a') as script:
+            script.write(os.environ['EDIT'])
+        os.kill(os.getpid(), 9)
+    MPI.COMM_WORLD.Barrier()
+shoal_checkpoint.run_resilient(model)
+";
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().display();
+    let search = format!("{path}:{}", built("prefix/lib/python", "make").display());
+    for (name, arguments) in
+        [("forecast", format!("-BW ignore {path}/forecast")), ("forecast.py", "-Bm forecast".into())]
+    {
+        fs::write(folder.path().join(name), text).unwrap();
+        let job = Program::at(built("python/bin/python", "make mpi4py")).job(&arguments);
+        let job = job.layout("3x1").options("--respawn").env("PYTHONPATH", &search);
+        let run = job.clone().env("EDIT", "").run();
+        assert!(run.status.success(), "{run}");
+        let run = job.env("EDIT", "pass").env("SHOAL_OUTAGE_DEADLINE", "8s").run();
+        assert!(!run.status.success() && run.stderr.contains("another program"), "{run}");
+    }
+}
+
+#[test]
+fn a_newcomer_takes_its_address_and_ports_from_options() {
+    let (status, errors) = in_shell(
+        "SHOAL_PORTS=9000-9999 shoal run --join-dir . --join --address 127.0.0.2 --ports 24000-24999 \
+         sh -c 'echo $SHOAL_ADDRESS $SHOAL_PORTS >&2'",
+    );
+    assert_eq!((status, errors.as_str()), (Some(0), "127.0.0.2 24000-24999\n"));
+}

@@ -227,6 +227,7 @@ impl<'job> Checkpoints<'job> {
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         check_no_fault()?;
         self.check_names(regions)?;
+        self.check_no_input_missed()?;
         // What was written before this commit will never be written again.
         if let Err(cause) = shoal_os::open_files::sync_all(&self.folder_name()) {
             self.lost_output.get_or_insert(cause.to_string());
@@ -266,6 +267,17 @@ impl<'job> Checkpoints<'job> {
         let latest =
             self.memory.image(self.latest.number, self.comm.rank()).map(|image| (self.latest, image));
         self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest))
+    }
+
+    /// A program that meets the end of its input at once may go on with its defaults.
+    pub(crate) fn check_no_input_missed(&self) -> Result {
+        if self.comm.rank() == 0 && self.comm.is_replacement() && shoal_os::missing_input::has_been_read() {
+            fail!(
+                Misuse,
+                "the spare that is now rank 0 has read standard input, which it lacks; give each process its own, as by `sh -c 'exec ./model < input'`"
+            );
+        }
+        Ok(())
     }
 
     fn check_no_output_lost(&self) -> Result {

@@ -47,11 +47,12 @@ pub fn run_resilient<'job, T>(
         let confirmed = checkpoints.confirmed;
         let mut result = begin(&mut checkpoints, last_fault.as_ref())
             .and_then(|world| {
+                checkpoints.check_no_input_missed()?;
                 checkpoints.enter_program();
                 checkpoints.comm.revoke_all_on(crate::is_fault);
                 let result = pass(world, &mut checkpoints);
                 checkpoints.comm.revoke_all_on(|_| false);
-                result
+                checkpoints.check_no_input_missed().and(result)
             })
             .and_then(|value| checkpoints.end_pass().map(|()| value));
         futile_passes = if checkpoints.confirmed > confirmed { 0 } else { futile_passes + 1 };
@@ -105,6 +106,11 @@ fn is_overdue(comm: &Communicator, since: Instant) -> bool {
     since.elapsed() >= patience && comm.has_timeouts()
 }
 
+/// Whether a rank of this one's launcher has obeyed a request to end. Those of other launchers may still want spares.
+fn is_launch_ending() -> bool {
+    std::env::var_os(shoal::init::ENDING_VARIABLE).is_some_and(|mark| std::fs::metadata(mark).is_ok())
+}
+
 /// Ranks lose hope at different times, so they vote on giving up.
 fn give_up_if_all(comm: &Communicator, is_hopeless: bool, reason: Failure) -> Result {
     if through_outages(|| comm.agree(is_hopeless.into()))?.flags == 0 { Ok(()) } else { Err(reason.into()) }
@@ -119,9 +125,13 @@ fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
             Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::TooFewSpares => failure,
             result => return Ok(result?),
         };
-        give_up_if_all(comm, vacancies == 0 || is_overdue(comm, since), shortage)?;
+        let was_ending = is_launch_ending();
+        give_up_if_all(comm, vacancies == 0 || was_ending || is_overdue(comm, since), shortage)?;
         let tried_at = Instant::now();
-        while comm.vacancies() == vacancies && tried_at.elapsed() < REBUILD_PERIOD {
+        while comm.vacancies() == vacancies
+            && is_launch_ending() == was_ending
+            && tried_at.elapsed() < REBUILD_PERIOD
+        {
             thread::sleep(NEWCOMER_POLL);
         }
         if comm.vacancies() == vacancies && !std::mem::replace(&mut has_announced, true) {

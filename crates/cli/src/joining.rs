@@ -3,6 +3,7 @@
 use std::env;
 use std::ffi::OsString;
 use std::fs::Permissions;
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
@@ -62,6 +63,11 @@ impl Joining {
         settings.join_directory = Some(directory.path().into());
         Ok(Some(directory))
     }
+}
+
+/// The path for [`shoal::init::ENDING_VARIABLE`]. Each of a job's launchers has its own.
+pub fn ending_mark(settings: &Settings) -> Option<PathBuf> {
+    Some(settings.join_directory.as_ref()?.join(format!("ending-{:x}", RandomState::new().hash_one(0))))
 }
 
 /// What gives the ranks these settings.

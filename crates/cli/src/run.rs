@@ -16,7 +16,7 @@ use crate::allocation::SeveralNodes;
 use crate::binding::Binding;
 use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
-use crate::launch::{self, Departure, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
+use crate::launch::{self, Departure, Endpoints, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
 use crate::units;
 
@@ -89,6 +89,9 @@ pub struct Setup {
     #[command(flatten)]
     machines: Option<Machines>,
 
+    #[command(flatten)]
+    endpoints: Endpoints,
+
     /// Whether the user has asked for this machine by name.
     #[arg(skip)]
     pub is_host_chosen: bool,
@@ -135,6 +138,7 @@ impl From<Cluster> for Setup {
             tag_output: false,
             timeout: None,
             machines: None,
+            endpoints: Endpoints::default(),
             is_host_chosen: false,
         }
     }
@@ -172,6 +176,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         binding,
         timeout,
         machines,
+        endpoints,
         ..
     } = setup;
     let time_limit = timeout.and_then(|time| Instant::now().checked_add(time));
@@ -180,12 +185,18 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let given = programs.iter().flat_map(|program| program.environment.clone());
     let is_for_all = |pair: &_| programs.iter().all(|program| program.environment.contains(pair));
-    let mut settings = Settings::from_variables(std::env::vars_os().chain(given.filter(is_for_all)))?;
+    let mut settings = Settings::from_variables(
+        std::env::vars_os().chain(given.filter(is_for_all)).chain(endpoints.variables()),
+    )?;
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
     let mut environment = outputs.environment()?;
     environment.extend(joining::environment(&settings));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
+    let ending_mark = joining::ending_mark(&settings);
+    environment.extend(ending_mark.iter().map(|mark| (shoal::init::ENDING_VARIABLE.into(), mark.into())));
+    // With --machines the rendezvous decides what the ranks are told.
+    environment.extend(endpoints.variables().filter(|_| joining.join));
     let respawns = if joining.respawn { settings.vacancies } else { 0 };
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
@@ -228,6 +239,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         has_other_machines: has_machines || settings.join_directory.is_some() && own_directory.is_none(),
         is_newcomer: settings.join == Join::On,
         respawns,
+        ending_mark,
         link,
         faults,
         timeouts: settings.timeouts,

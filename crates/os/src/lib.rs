@@ -27,6 +27,7 @@ mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
+pub mod missing_input;
 pub mod open_files;
 pub mod own_libraries;
 pub mod pmix;

@@ -186,6 +186,13 @@ pub fn input() -> io::Result<Stdio> {
     Ok(reader.into())
 }
 
+/// The size of the launcher's standard input, if that is a file or `/dev/null`.
+pub fn input_bytes() -> Option<u64> {
+    let path = "/proc/self/fd/0";
+    let is_null = std::fs::read_link(path).is_ok_and(|it| it.as_os_str() == "/dev/null");
+    std::fs::metadata(path).ok().filter(|it| is_null || it.is_file()).map(|it| it.len())
+}
+
 fn relay_terminal(pipe: PipeWriter) -> io::Result<()> {
     let (terminal, mut chunk) = (io::stdin(), vec![0; READ_BYTES]);
     loop {

@@ -39,6 +39,7 @@ mod supervisor;
 mod wire;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -52,7 +53,7 @@ pub use self::console::Label;
 pub use self::fault::{FAULTS_HELP, Fault};
 pub use self::guard::guard;
 use self::injector::Injector;
-pub use self::machines::{Departure, Machines, meet};
+pub use self::machines::{Departure, Endpoints, Machines, meet};
 use self::machines::{Meeting, Tree};
 pub use self::program::Program;
 use self::proxies::Proxies;
@@ -76,6 +77,8 @@ pub struct Job {
     pub has_other_machines: bool,
     /// How many times in all a rank that is lost may be started again, as a new spare.
     pub respawns: usize,
+    /// The file that tells the ranks to wait for no new spares, since they were asked to end.
+    pub ending_mark: Option<PathBuf>,
     pub link: Conditions,
     pub faults: Vec<Fault>,
     /// Whether a rank that stays stopped during start-up fails the job.

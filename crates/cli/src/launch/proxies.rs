@@ -41,6 +41,14 @@ impl Proxies {
         events: &Sender<Event>,
     ) -> io::Result<Self> {
         let (layout, store) = (&job.site.layout, first_store(job));
+        let input_bytes = console::input_bytes();
+        let may_have_input = job.is_newcomer || !job.site.holds(0) || input_bytes != Some(0);
+        // A newcomer's first process keeps a file that its own launcher was given.
+        let first_spare = if job.is_newcomer {
+            usize::from(input_bytes > Some(0))
+        } else {
+            layout.size().saturating_sub(job.spares)
+        };
         let mut proxies = Vec::new();
         for nodes in shares {
             let (stream, theirs) = UnixStream::pair()?;
@@ -59,6 +67,8 @@ impl Proxies {
                 store,
                 size,
                 has_other_machines,
+                may_have_input,
+                first_spare,
                 ranks: ranks.collect(),
                 names,
                 bindings: job.bindings.clone(),

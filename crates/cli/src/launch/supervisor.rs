@@ -31,6 +31,9 @@ use super::{Job, signals};
 /// The status of a job that has reached `--timeout`. It is Open MPI's, and the number of `ETIMEDOUT`.
 pub const TIMED_OUT: u8 = 110;
 
+/// No wrapper reports a signal by this status or a higher one, such as that of `exit(-1)`.
+const ABOVE_ALL_SIGNALS: u8 = 128 + 65;
+
 pub enum Event {
     Report(Report),
     /// A proxy's stream has ended, after all that it had to say or not.
@@ -587,9 +590,16 @@ impl<'job> Supervisor<'job> {
             }
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
-        // A program may handle a request to end, and go on.
+        // A program may handle a request to end, and go on. So a rank that dies of another signal is still replaced.
+        let has_chosen_to_end = ending.status() <= 128 && !self.rank_table.is_victim(rank)
+            || matches!(ending, Ending::Unfinalized(ABOVE_ALL_SIGNALS..));
+        let has_obeyed = is_as_asked || self.request_to_end.is_some() && has_chosen_to_end;
+        if let Some(mark) = self.job.ending_mark.as_ref().filter(|_| has_obeyed && self.has_started) {
+            // Without it the others wait until SHOAL_OUTAGE_DEADLINE.
+            let _ = std::fs::write(mark, "");
+        }
         let may_respawn =
-            self.has_started && self.curfew.is_none() && !is_as_asked && !self.injector.is_restarting();
+            self.has_started && self.curfew.is_none() && !has_obeyed && !self.injector.is_restarting();
         if may_respawn && self.respawns_left > 0 && self.rank_table.respawn(rank, ending) {
             self.respawns_left -= 1;
             self.proxies.order(self.job.site.layout.node_of(rank), &Order::Respawn(rank));

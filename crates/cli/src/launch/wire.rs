@@ -25,6 +25,10 @@ pub struct Assignment {
     pub size: usize,
     /// Whether any of them is on another machine.
     pub has_other_machines: bool,
+    /// Whether the job's rank 0 may have something on its standard input, which spares lack.
+    pub may_have_input: bool,
+    /// The first rank that starts as such a spare.
+    pub first_spare: Rank,
     /// The ranks to start.
     pub ranks: Vec<(Rank, Node)>,
     /// The names of their nodes.

@@ -64,7 +64,11 @@ pub fn doing(activity: &Activity) -> String {
 /// Ranks, with their node if they have just one.
 pub fn located(ranks: &Ranks, directory: &Directory) -> String {
     let node = directory.node_of(ranks.0[0]);
-    let pid = if let [rank] = ranks.0[..] { format!(", pid {}", directory.pid(rank)) } else { String::new() };
+    let pid = match ranks.0[..] {
+        // Other nodes do not learn a newcomer's ids, and `kill 0` would hit the operator's own shell.
+        [rank] if directory.pid(rank) != 0 => format!(", pid {}", directory.pid(rank)),
+        _ => String::new(),
+    };
     match ranks.0.iter().all(|&rank| directory.node_of(rank) == node) {
         true => format!("{ranks} ({}{pid})", directory.node(node).name),
         false => ranks.to_string(),
@@ -185,6 +189,15 @@ mod tests {
             },
             &directory,
         )
+    }
+
+    #[test]
+    fn an_unknown_pid_is_left_out() {
+        let node = directory::Node::new("node0".to_owned(), [127, 0, 0, 1].into(), 0);
+        let listings = [100, 0].into_iter().map(|pid| Listing { pid, node: 0, port: 0 });
+        let directory = Directory::new([node].into(), listings.collect());
+        assert_eq!(located(&Ranks(vec![0]), &directory), "rank 0 (node0, pid 100)");
+        assert_eq!(located(&Ranks(vec![1]), &directory), "rank 1 (node0)");
     }
 
     #[test]

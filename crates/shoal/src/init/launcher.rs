@@ -12,6 +12,9 @@ use shoal_pmi::{Bootstrap, pmix};
 use super::limits::{COMPLAINT_TIMEOUT, DEFERENCE};
 use super::{ForeignTask, StartupError, task};
 
+/// Names a file that `shoal run` makes once one of its ranks has obeyed a request to end.
+pub const ENDING_VARIABLE: &str = "PMI_SHOAL_ENDING";
+
 const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
 /// Opens a session with the launcher that the environment names, if it names one. A launcher that offers neither

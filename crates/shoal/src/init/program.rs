@@ -20,6 +20,7 @@ use shoal_pmi::Bootstrap;
 use super::StartupError;
 use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
+use super::scripts::read_scripts;
 use super::settings::Settings;
 
 /// A hash of a process's code, of its name and arguments, of its launcher's number for the program, and of its role.
@@ -37,6 +38,8 @@ static LIBRARIES: LazyLock<u64> = LazyLock::new(|| hash(own_libraries::hashes())
 /// Comes before a launcher's PMIx library is loaded, which is no part of the program.
 pub fn note_libraries() {
     LazyLock::force(&LIBRARIES);
+    // The program may yet change its directory, or be edited.
+    read_scripts();
 }
 
 pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<Fingerprint, StartupError> {
@@ -58,12 +61,6 @@ pub fn name() -> Option<&'static OsStr> {
 
 pub fn arguments() -> &'static [OsString] {
     arguments::original().get(1..).unwrap_or_default()
-}
-
-/// The text of the Python scripts that the command names.
-pub fn read_scripts() -> Vec<u8> {
-    let is_script = |word: &&OsString| Path::new(word).extension().is_some_and(|it| it == "py");
-    arguments::original().iter().filter(is_script).flat_map(fs::read).flatten().collect()
 }
 
 /// Hashes the executable's contents, since machines may keep one program at different paths, or different

@@ -14,13 +14,14 @@ mod survivors;
 mod tree;
 mod vigil;
 
+use std::ffi::OsString;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::NonEmptyStringValueParser;
 use shoal::directory::Interface;
-use shoal::init::settings::{self, Address};
+use shoal::init::settings;
 
 pub use self::rendezvous::{Departure, Meeting, meet};
 pub use self::survivors::Survivors;
@@ -54,21 +55,32 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     job: String,
 
-    /// Where this machine listens; its ranks take several in turn [default: the address by which it reaches the rendezvous]
-    #[arg(long, value_name = "IP|INTERFACE,...", value_parser = addresses)]
-    address: Option<Addresses>,
-
-    /// The ports to listen on: one for each process (three with --respawn) and node, and one more [default: any]
-    #[arg(long, value_name = "LOW-HIGH", value_parser = ports)]
-    ports: Option<RangeInclusive<u16>>,
-
     /// How long to wait for the other machines
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration)]
     rendezvous_deadline: Duration,
 }
 
-/// One value of an option, which Clap would take for several if it saw the `Vec`.
-type Addresses = Vec<Address>;
+// For a machine that is one of several, from the start or as a newcomer.
+#[derive(Debug, Default, clap::Args)]
+#[command(group = clap::ArgGroup::new("among_others").args(["machines", "join"]).multiple(true))]
+#[command(next_help_heading = "With --machines or --join")]
+pub struct Endpoints {
+    /// Where this machine listens; its ranks take several in turn [default: the address by which it reaches the rendezvous]
+    #[arg(long, requires = "among_others", value_name = "IP|INTERFACE,...", value_parser = addresses)]
+    address: Option<String>,
+
+    /// The ports to listen on: one for each process (three with --respawn) and node, and one more [default: any]
+    #[arg(long, requires = "among_others", value_name = "LOW-HIGH", value_parser = ports)]
+    ports: Option<String>,
+}
+
+impl Endpoints {
+    /// The settings that the options stand for.
+    pub fn variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
+        let all = [("SHOAL_ADDRESS", &self.address), ("SHOAL_PORTS", &self.ports)];
+        all.into_iter().filter_map(|(name, value)| Some((name.into(), value.as_ref()?.into())))
+    }
+}
 
 /// Where this machine's processes listen.
 pub struct Listening {
@@ -84,11 +96,14 @@ fn port_of(rendezvous: &str) -> Option<u16> {
     rendezvous.rsplit_once(':')?.1.parse().ok().filter(|&port| port != 0)
 }
 
-fn addresses(text: &str) -> Result<Addresses, &'static str> {
+fn addresses(text: &str) -> Result<String, &'static str> {
     settings::addresses(text)
+        .map(|_| text.into())
         .ok_or("write one of this machine's IP addresses, or an interface's name, or a list of them")
 }
 
-fn ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
-    settings::ports(text).ok_or("write the lowest and the highest port, such as 10000-10999")
+fn ports(text: &str) -> Result<String, &'static str> {
+    settings::ports(text)
+        .map(|_| text.into())
+        .ok_or("write the lowest and the highest port, such as 10000-10999")
 }

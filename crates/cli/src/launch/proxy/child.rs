@@ -52,7 +52,7 @@ impl ChildRank {
         node: Node,
         group: Option<Pid>,
         handover: RawFd,
-        settings: &[(&str, &str)],
+        is_respawned: bool,
     ) -> io::Result<Self> {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
@@ -61,6 +61,13 @@ impl ChildRank {
         // Only this thread starts processes, so no other child can inherit this before it is closed again.
         fcntl_setfd(&their_pmi, FdFlags::empty())?;
 
+        let input = if assignment.may_have_input && (is_respawned || rank >= assignment.first_spare) {
+            shoal_os::missing_input::create()?.into()
+        } else if rank == 0 {
+            Stdio::inherit()
+        } else {
+            Stdio::null()
+        };
         let mut command = assignment.programs[number].command();
         command
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
@@ -69,8 +76,8 @@ impl ChildRank {
             .env("SHOAL_HANDOVER", handover.to_string())
             .env("SHOAL_NODE", &assignment.names[&node])
             .envs([StatusChannel::offer(their_pmi.as_fd())?])
-            .envs(settings.iter().copied())
-            .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
+            .envs(is_respawned.then_some(("SHOAL_JOIN", "alone")))
+            .stdin(input)
             .stdout(their_output)
             .stderr(their_errors)
             .process_group(Pid::as_raw(group));

@@ -156,27 +156,21 @@ impl Proxy {
 
     fn start_all(&mut self) -> io::Result<()> {
         for (rank, node) in self.assignment.ranks.clone() {
-            let child = self.start(self.child_ranks.len(), rank, node, &[])?;
+            let child = self.start(self.child_ranks.len(), rank, node, false)?;
             self.child_ranks.push(child);
         }
         self.sentinel.start();
         Ok(())
     }
 
-    fn start(
-        &mut self,
-        index: usize,
-        rank: Rank,
-        node: Node,
-        settings: &[(&str, &str)],
-    ) -> io::Result<ChildRank> {
+    fn start(&mut self, index: usize, rank: Rank, node: Node, is_respawned: bool) -> io::Result<ChildRank> {
         let child = ChildRank::start(
             &self.assignment,
             rank,
             node,
             self.group(node),
             self.standby.descriptor(),
-            settings,
+            is_respawned,
         )?;
         for (file, source) in child.sources(index) {
             let epoll = if matches!(source, Source::Lines(..)) { &self.pipes } else { &self.epoll };
@@ -386,7 +380,7 @@ impl Proxy {
     }
 
     fn restart(&mut self, index: usize) -> io::Result<()> {
-        self.start_again(index, &[])?;
+        self.start_again(index, false)?;
         self.child_ranks[index].session.bar();
         self.report(Report::Restarted(self.child_ranks[index].rank));
         Ok(())
@@ -394,19 +388,19 @@ impl Proxy {
 
     /// The job may well go on without the new process.
     fn respawn(&mut self, rank: Rank) {
-        if let Err(error) = self.start_again(self.index_of(rank), &[("SHOAL_JOIN", "alone")]) {
+        if let Err(error) = self.start_again(self.index_of(rank), true) {
             self.report(Report::Warning(format!("rank {rank} is not respawned: {}", self.explain(&error))));
             self.report(Report::Said(rank, Statement::Withdrew));
             self.report(Report::Ended(rank, Ending::Exited(0)));
         }
     }
 
-    fn start_again(&mut self, index: usize, settings: &[(&str, &str)]) -> io::Result<()> {
+    fn start_again(&mut self, index: usize, is_respawned: bool) -> io::Result<()> {
         let ChildRank { rank, node, .. } = self.child_ranks[index];
         self.child_ranks[index].signal(Signal::KILL);
         self.await_end(index);
         self.forward_rest(index);
-        self.child_ranks[index] = self.start(index, rank, node, settings)?;
+        self.child_ranks[index] = self.start(index, rank, node, is_respawned)?;
         Ok(())
     }
 

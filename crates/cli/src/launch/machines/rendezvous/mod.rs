@@ -137,14 +137,14 @@ fn exit_at(time: Instant) -> io::Result<Sender<()>> {
 impl Client {
     fn new(departure: Departure, settings: &Settings, shape: Shape, respawns: usize) -> Result<Self> {
         let Departure { options, secret, terms } = departure;
-        let ports = options.ports.or(settings.ports.clone());
+        let ports = settings.ports.clone();
         // A respawned process has an agent of its own, and applies from one more port.
         let needed = shape.ranks() + shape.0.len() + 1 + 2 * respawns.min(shape.ranks());
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
             "this machine needs {needed} ports; widen --ports"
         );
-        let given = options.address.unwrap_or(settings.addresses.clone());
+        let given = settings.addresses.clone();
         let interfaces = if given.is_empty() { Vec::new() } else { shoal::init::choose_interfaces(&given)? };
         Ok(Self {
             me: options.machine as usize,
