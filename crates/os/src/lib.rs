@@ -27,6 +27,7 @@ mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
+pub mod missing_input;
 pub mod offspring;
 pub mod open_files;
 pub mod own_libraries;
