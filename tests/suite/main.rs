@@ -58,6 +58,7 @@ mod spares;
 mod startup;
 mod status;
 mod status_rule;
+mod streams;
 mod surroundings;
 mod tidal;
 mod topologies;

@@ -2,17 +2,23 @@
 
 use std::ffi::{OsStr, c_int};
 use std::mem::ManuallyDrop;
-use std::os::fd::{BorrowedFd, FromRawFd, RawFd};
-use std::path::PathBuf;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
+use rustix::io::Errno;
 
+use crate::descriptor::above_standard;
 use crate::exit::with_streams_of;
 use crate::fortran_units::Units;
 
-/// A descriptor of a regular file, other than the standard three.
+unsafe extern "C" {
+    fn __fpurge(stream: *mut libc::FILE);
+}
+
+/// A descriptor of a regular file.
 pub(crate) struct OpenFile {
     pub descriptor: RawFd,
     pub inode: u64,
@@ -25,9 +31,16 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     pub fn is_writable(&self) -> bool {
-        fcntl_getfl(borrow(self.descriptor))
-            .is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR))
+        is_writable(self.descriptor)
     }
+}
+
+fn is_writable(descriptor: RawFd) -> bool {
+    fcntl_getfl(borrow(descriptor)).is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR))
+}
+
+fn cannot_write(path: &Path, cause: io::Error) -> io::Error {
+    io::Error::other(format!("cannot write {}: {cause}", path.display()))
 }
 
 pub(crate) fn borrow<'a>(descriptor: RawFd) -> BorrowedFd<'a> {
@@ -35,29 +48,43 @@ pub(crate) fn borrow<'a>(descriptor: RawFd) -> BorrowedFd<'a> {
     unsafe { BorrowedFd::borrow_raw(descriptor) }
 }
 
-/// It touches none that lies in a folder with the name `spared`, whose disk may be stalled.
+/// All but the standard three. It touches none that lies in a folder with the name `spared`, whose disk may be stalled.
 pub(crate) fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
+    list_from(libc::STDERR_FILENO + 1, spared)
+}
+
+/// Those that are open for writing and have a name, the standard three included.
+fn outputs(spared: &OsStr) -> io::Result<impl Iterator<Item = OpenFile>> {
+    Ok(list_from(0, spared)?.into_iter().filter(|file| !file.is_deleted && file.is_writable()))
+}
+
+fn list_from(first: RawFd, spared: &OsStr) -> io::Result<Vec<OpenFile>> {
     let describe = |entry: fs::DirEntry| {
-        let descriptor = entry.file_name().to_str()?.parse().ok().filter(|&it| it > libc::STDERR_FILENO)?;
+        let descriptor = entry.file_name().to_str()?.parse().ok().filter(|&it| it >= first)?;
         let path = fs::read_link(entry.path()).ok()?;
         if !path.is_absolute() || path.iter().any(|name| name == spared) {
             return None;
         }
-        let facts = fstat(borrow(descriptor)).ok()?;
+        let facts = match fstat(borrow(descriptor)) {
+            Ok(facts) => facts,
+            Err(cause) if cause == Errno::BADF || !is_writable(descriptor) => return None,
+            // Its file system has failed.
+            Err(cause) => return Some(Err(cannot_write(&path, cause.into()))),
+        };
         let is_regular = FileType::from_raw_mode(facts.st_mode) == FileType::RegularFile;
-        is_regular.then_some(OpenFile {
+        is_regular.then_some(Ok(OpenFile {
             bytes: facts.st_size,
             changed_at: [facts.st_mtime, facts.st_mtime_nsec as i64],
             descriptor,
             inode: facts.st_ino,
             path,
             is_deleted: facts.st_nlink == 0,
-        })
+        }))
     };
     let entries = fs::read_dir("/proc/thread-self/fd").and_then(Iterator::collect::<io::Result<Vec<_>>>);
     let entries =
         entries.map_err(|cause| io::Error::other(format!("cannot list the open files: {cause}")))?;
-    Ok(entries.into_iter().filter_map(describe).collect())
+    entries.into_iter().filter_map(describe).collect()
 }
 
 pub(crate) fn check(status: c_int) -> io::Result<()> {
@@ -71,21 +98,53 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
     static NAMED: Mutex<Vec<(u64, PathBuf)>> = Mutex::new(Vec::new());
     let (units, mut named) = (Units::find(), NAMED.lock().expect("nothing panics under it"));
     let named_before = std::mem::take(&mut *named);
-    for file in list(spared)?.iter().filter(|file| !file.is_deleted && file.is_writable()) {
+    for file in outputs(spared)? {
         // SAFETY: as in `borrow`, and it is never closed.
         let handle = ManuallyDrop::new(unsafe { fs::File::from_raw_fd(file.descriptor) });
         let name = (file.inode, file.path.clone());
         with_streams_of(file.descriptor, |stream, is_writing| {
             // SAFETY: the stream is lent.
-            check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
+            check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })?;
+            // SAFETY: the same. glibc drops a buffer that it could not write, so the flush says nothing of that.
+            if unsafe { libc::ferror(stream) } != 0 {
+                return Err(io::Error::other(
+                    "its stream has had an error; call clearerr once that is handled",
+                ));
+            }
+            Ok(())
         })
-        .and_then(|()| units.map_or(Ok(()), |units| units.flush(file)))
+        .and_then(|()| units.map_or(Ok(()), |units| units.flush(&file)))
         .and_then(|()| unless_pointless(handle.sync_data()))
-        .and_then(|()| if named_before.contains(&name) { Ok(()) } else { sync_name(file) })
-        .map_err(|cause| io::Error::other(format!("cannot write {}: {cause}", file.path.display())))?;
+        .and_then(|()| if named_before.contains(&name) { Ok(()) } else { sync_name(&file) })
+        .map_err(|cause| cannot_write(&file.path, cause))?;
         named.push(name);
     }
     Ok(())
+}
+
+/// Keeps what any language has buffered from reaching the regular files that are open now: each further use of them fails.
+/// The standard streams stay usable for last words, and only lose what C holds. See [`sync_all`] for `spared`.
+pub fn disconnect_all(spared: &OsStr) -> io::Result<()> {
+    let dead_end =
+        above_standard(|| rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
+    let disconnect = |file: OpenFile| {
+        if file.descriptor > libc::STDERR_FILENO {
+            return redirect(file.descriptor, dead_end.as_fd());
+        }
+        with_streams_of(file.descriptor, |stream, _| {
+            // SAFETY: the stream is lent.
+            unsafe { __fpurge(stream) };
+            Ok(())
+        })
+    };
+    // One that fails must not spare the rest.
+    outputs(spared)?.map(disconnect).fold(Ok(()), Result::and)
+}
+
+/// Makes a descriptor of the program's stand for the same as `target`.
+pub(crate) fn redirect(descriptor: RawFd, target: BorrowedFd) -> io::Result<()> {
+    // SAFETY: the number stays open, so its owner may still use and close it.
+    check(unsafe { libc::dup3(target.as_raw_fd(), descriptor, libc::O_CLOEXEC) }.min(0))
 }
 
 fn sync_name(file: &OpenFile) -> io::Result<()> {

@@ -115,7 +115,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             }
         });
     MAY_RECOVER.store(false, Ordering::Relaxed);
-    Ok(result?)
+    result.map_err(Error::from).inspect_err(|error| baseline.give_up_files_if_left_out(error))
 }
 
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
@@ -149,6 +149,7 @@ pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
         let mut pass = lock(&PASS);
         let pass = pass.as_mut()?;
         pass.fault.get_or_insert_with(|| fault.clone());
+        pass.older.give_up_files_if_left_out(error);
         pass.older.requests.clone()
     };
     let job = init::get().ok()?;

@@ -1,0 +1,70 @@
+//! C's streams and Fortran's units in the resilient loop: what a commit covers is in its file, once.
+
+use shoal_tests::{Program, Run};
+
+use crate::checkpoints::{Site, assert_failed};
+
+fn in_c() -> Program {
+    Program::test("series")
+}
+
+fn in_fortran() -> Program {
+    Program::fortran("unit_series", "tests/programs/unit_series.f90")
+}
+
+fn run(site: &Site, program: &Program, arguments: &str) -> Run {
+    site.job("", program, arguments).layout("3x1").options("--spares 1").run()
+}
+
+#[track_caller]
+fn recovers_with_whole_series(program: &Program, arguments: &str) -> Run {
+    let site = Site::new();
+    let run = run(&site, program, arguments);
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    let whole = String::from_iter((1..=40).map(|step| format!("{step}\n")));
+    assert_eq!(std::fs::read_to_string(site.path("series")).unwrap(), whole, "{run}");
+    run
+}
+
+#[test]
+fn a_commit_fails_if_a_file_system_has_failed() {
+    assert_failed(&run(&Site::new(), &in_c(), "failed_disk"), "series: Input/output error");
+}
+
+#[test]
+fn a_commit_fails_if_a_stream_has_lost_a_buffer() {
+    assert_failed(&run(&Site::new(), &in_c(), "lost_write"), "series: its stream has had an error");
+}
+
+#[test]
+fn a_commit_fails_if_it_cannot_write_out_a_unit() {
+    assert_failed(&run(&Site::new(), &in_fortran(), "10 full"), "series: File too large");
+}
+
+#[test]
+fn a_commit_writes_out_a_reopened_standard_output() {
+    recovers_with_whole_series(&in_c(), "reopened_stdout");
+}
+
+#[test]
+fn a_rank_that_was_left_out_writes_no_buffer_as_it_ends() {
+    recovers_with_whole_series(&in_c(), "pause");
+}
+
+#[test]
+fn a_rank_that_was_left_out_writes_no_buffer_as_it_closes_its_stream() {
+    recovers_with_whole_series(&in_c(), "pause_and_close");
+}
+
+#[test]
+fn a_recovery_gives_a_standard_unit_its_stream_back() {
+    let linked_in =
+        Program::fortran("static_unit_series", "-static-libgfortran tests/programs/unit_series.f90");
+    for (program, arguments) in [(in_fortran(), "6 crash"), (in_fortran(), "0 crash"), (linked_in, "6 crash")]
+    {
+        let run = recovers_with_whole_series(&program, arguments);
+        for printed in [&run.stdout, &run.stderr] {
+            assert!(printed.matches("a pass begins\n").count() >= 2, "{run}");
+        }
+    }
+}
