@@ -59,6 +59,7 @@ mod spares;
 mod startup;
 mod status;
 mod status_rule;
+mod streams;
 mod surroundings;
 mod tidal;
 mod topologies;
