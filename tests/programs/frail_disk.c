@@ -4,10 +4,12 @@
  *   POWER_AT  that of the one before which the power goes. Every process then dies at its next
  *   FAIL_ON   a part of a name, on which every operation fails
  *   STALL_ON  one on which every operation waits until there is a file `go`
+ *   PAUSE_ON  one of a folder. The first main thread to list that twice stops in between, with its id in the file `paused`
  *
  * Each sync of a file copies it to ../durable/INODE, so that a test can take from each file what was never synced.
  */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -66,6 +68,17 @@ int fsync(int descriptor) {
 
 int fdatasync(int descriptor) {
     return fsync(descriptor);
+}
+
+DIR *opendir(const char *path) {
+    static char last[4096];
+    if (getenv("PAUSE_ON") && strstr(path, getenv("PAUSE_ON")) && gettid() == getpid()) {
+        int note = strcmp(path, last) == 0 ? open("paused", O_WRONLY | O_CREAT | O_EXCL, 0600) : -1;
+        snprintf(last, sizeof last, "%s", path);
+        if (note >= 0)
+            dprintf(note, "%d", getpid()), close(note), raise(SIGSTOP);
+    }
+    return REAL(opendir)(path);
 }
 
 int mkdir(const char *path, mode_t mode) {

@@ -8,6 +8,7 @@
 
 #include <pthread.h>
 #include <signal.h>
+#include <sys/mman.h>
 
 enum { STEPS = 6, FATAL_STEP = 5 };
 
@@ -406,6 +407,69 @@ static void only_spares(void) {
     plain();
 }
 
+/* Once step 4 is saved, a rank that frail_disk.c has paused runs to its end. Then the job is aborted. */
+static void woken_rank(void) {
+    while (next_step())
+        if (step == 5 && getenv("PAUSE_ON")) {
+            run_on_rank_0("id=$(cat paused) && kill -CONT $id && while [ -e /proc/$id/exe ]; do sleep 0.01; done");
+            MPI_Abort(WORLD, 9);
+        }
+}
+
+/* With GROWS set, the array is first named with a count of 0. */
+static void tracers(void) {
+    static long tracer;
+    if (setting("GROWS"))
+        MPIX_Checkpoint_protect("tracers", &tracer, 0, MPI_LONG);
+    MPIX_Checkpoint_protect("tracers", &tracer, setting("TRACERS"), MPI_LONG);
+    plain();
+}
+
+static void *print_in_vain(void *unused) {
+    for (;;)
+        CHECK(write(STDOUT_FILENO, "x", 1) < 0, "the text has gone into a file of the library's");
+    return unused;
+}
+
+static void closed_output(void) {
+    static char field[8 << 20];
+    pthread_t thread;
+    int output = dup(STDOUT_FILENO);
+    MPIX_Checkpoint_protect("field", field, sizeof field, MPI_BYTE);
+    fflush(stdout), close(STDOUT_FILENO);
+    pthread_create(&thread, NULL, print_in_vain, NULL);
+    for (int count = 0; count < STEPS; count++)
+        MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+    pthread_cancel(thread), pthread_join(thread, NULL);
+    dup2(output, STDOUT_FILENO), close(output);
+}
+
+/* The others get the time to plan the write. */
+static void die_slowly(int signal) {
+    (void)signal, usleep(300000), raise(SIGKILL);
+}
+
+/* Rank 1 is lost as it copies its arrays. A stalled disk comes back only after the recovery. */
+static void lost_in_a_commit(void) {
+    static int passes;
+    if (passes++ > 0 || is_spare()) {
+        run_on_rank_0("> go");
+        return;
+    }
+    char *field = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    MPIX_Checkpoint_protect("field", field, 1, MPI_BYTE);
+    if (rank == 1)
+        signal(SIGSEGV, die_slowly), mprotect(field, 1, PROT_NONE);
+    MPIX_Checkpoint_commit();
+}
+
+/* This unwinds the pass as an exception does. */
+static void unwound(void) {
+    if (rank == 1 && !is_spare())
+        pthread_exit(NULL);
+    plain();
+}
+
 static int run_pass(void *model) {
     MPIX_Checkpoint_protect("step", &step, 1, setting("RETYPED") ? MPI_DOUBLE : MPI_LONG);
     first_step = step;
@@ -423,7 +487,8 @@ int main(int argc, char **argv) {
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
-        CASE(value_of_the_victim), CASE(placed_records),
+        CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
+        CASE(lost_in_a_commit), CASE(unwound),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

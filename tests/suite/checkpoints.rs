@@ -45,6 +45,15 @@ impl Site {
         site
     }
 
+    fn resume_with_another_build(&self, settings: &str, model: &str) -> Run {
+        let program = Program::test("rollback");
+        let rebuilt = self.path("").join(program.path().file_name().unwrap());
+        assert!(
+            Command::new("strip").arg(program.path()).arg("-o").arg(&rebuilt).status().unwrap().success()
+        );
+        self.job(&format!("SHOAL_RESUME=on {settings}"), &Program::at(rebuilt), model).layout("4x1").run()
+    }
+
     #[track_caller]
     fn assert_resumes(&self, model: &str, step: &str) {
         let run = self.run("SHOAL_RESUME=on", model);
@@ -196,12 +205,25 @@ fn arguments_are_compared_as_they_were_before_the_program_parsed_them() {
 
 #[test]
 fn only_the_build_that_wrote_a_checkpoint_may_name_an_array_that_it_lacks() {
-    let (site, program) = (Site::stopped("", "late_array"), Program::test("rollback"));
-    let rebuilt = site.path("").join(program.path().file_name().unwrap());
-    assert!(Command::new("strip").arg(program.path()).arg("-o").arg(&rebuilt).status().unwrap().success());
-    let run = site.job("SHOAL_RESUME=on", &Program::at(rebuilt), "late_array").layout("4x1").run();
+    let site = Site::stopped("", "late_array");
+    let run = site.resume_with_another_build("", "late_array");
     assert_failed(&run, "has no array `sum`, and is of another build");
     site.assert_resumes("late_array", "2");
+}
+
+#[test]
+fn another_build_may_grow_an_array_that_was_saved_empty_but_not_restore_it() {
+    let site = Site::stopped("", "tracers");
+    assert_failed(&site.resume_with_another_build("TRACERS=1", "tracers"), "has no array `tracers`");
+    assert_finished(&site.resume_with_another_build("TRACERS=1 GROWS=1", "tracers"));
+}
+
+#[test]
+fn a_rank_0_that_wakes_after_it_was_left_out_withdraws_no_checkpoint() {
+    let site = Site::stopped("", "woken_rank");
+    let run = site.run(&format!("{} PAUSE_ON=/run- SHOAL_RESUME=on VICTIMS=0", frail_disk()), "woken_rank");
+    assert_failed(&run, "MPI_Abort was called with code 9");
+    site.assert_resumes("woken_rank", "4");
 }
 
 #[test]

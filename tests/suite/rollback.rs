@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_tests::{Program, built, repository};
 
-use crate::checkpoints::{Site, assert_failed, assert_finished, assert_recovered};
+use crate::checkpoints::{Site, assert_failed, assert_finished, assert_recovered, frail_disk};
 
 #[track_caller]
 fn outlives_a_crash(model: &str) {
@@ -157,6 +157,31 @@ fn a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns() {
         Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("").layout("2x1").run().value("total"),
         "20"
     );
+}
+
+#[test]
+fn a_second_loop_in_rust_is_refused() {
+    let run = Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("").layout("2x1").run();
+    assert_eq!(run.stdout.matches("only one resilient loop").count(), 2, "{run}");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_pass_that_is_unwound_ends_the_job_in_spite_of_its_spares() {
+    assert_failed(&Site::new().run("VICTIMS=0", "unwound"), "it must return");
+}
+
+#[test]
+fn a_closed_standard_output_never_leads_into_a_checkpoint() {
+    assert_finished(&Site::new().job("", &Program::test("rollback"), "closed_output").layout("1x1").run());
+}
+
+#[test]
+fn a_recovery_from_a_crash_in_a_commit_needs_no_disk() {
+    for flaw in ["FAIL_ON", "STALL_ON"] {
+        let settings = format!("{} {flaw}=.abandoned VICTIMS=0", frail_disk());
+        assert_recovered(&Site::new().run(&settings, "lost_in_a_commit"));
+    }
 }
 
 /// A rebuild is first refused after about 65 s.

@@ -72,6 +72,8 @@ pub struct Checkpoints<'job> {
     restored: BTreeSet<String>,
     /// The types of their elements, where those are known.
     types: BTreeMap<String, String>,
+    /// The arrays that were empty when this pass began, and that it has yet to name.
+    unnamed: BTreeSet<String>,
     /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, FirstValue>,
@@ -113,6 +115,7 @@ impl<'job> Checkpoints<'job> {
             saver,
             restored: BTreeSet::new(),
             types: BTreeMap::new(),
+            unnamed: BTreeSet::new(),
             first_values: BTreeMap::new(),
             ever_restored: BTreeSet::new(),
             seeds: Seeds::default(),
@@ -219,7 +222,17 @@ impl<'job> Checkpoints<'job> {
         let empty = image.iter().flat_map(|image| &image.header.arrays).filter(|(_, bytes)| *bytes == 0);
         let names = Vec::from_iter(empty.map(|(name, _)| name.clone()));
         self.restored.extend(names.iter().cloned());
+        self.unnamed = names.iter().cloned().collect();
         names
+    }
+
+    /// For a restored name that now stands for `region`. An array that was saved empty, and is first named with elements, is a new one.
+    pub fn check_move(&mut self, name: &str, region: &Region) -> Result {
+        let is_new = self.unnamed.remove(name) && !region.is_empty();
+        match &self.saver {
+            Some(saver) if is_new => saver.check_new_array(self.latest.number, name),
+            _ => Ok(()),
+        }
     }
 
     /// Makes a checkpoint of `arrays`, which may change as soon as it returns. All ranks call it, with no message on its way.

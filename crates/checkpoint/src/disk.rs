@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use shoal::Rank;
+use shoal_os::descriptor::above_standard;
 
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::image::{Image, Label, checksum};
@@ -95,11 +96,11 @@ impl Disk {
 
     /// Shows other jobs that the run is [in use](Self::is_in_use) while the result lives, if the file system has locks.
     pub fn hold(&self, run: u64) -> Option<File> {
-        File::open(self.run_folder(run).join(RECORD)).ok().filter(|file| file.try_lock_shared().is_ok())
+        open(&self.run_folder(run).join(RECORD)).ok().filter(|file| file.try_lock_shared().is_ok())
     }
 
     pub fn is_in_use(&self, run: u64) -> bool {
-        let file = File::options().write(true).open(self.run_folder(run).join(RECORD));
+        let file = above_standard(|| File::options().write(true).open(self.run_folder(run).join(RECORD)));
         file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
     }
 
@@ -120,9 +121,7 @@ impl Disk {
     pub fn read(&self, label: Label, rank: Rank, mut buffer: Vec<u8>) -> Result<Image> {
         let path = self.file(label, rank);
         buffer.clear();
-        File::open(&path)
-            .and_then(|mut file| file.read_to_end(&mut buffer))
-            .map_err(cannot("read", &path))?;
+        open(&path).and_then(|mut file| file.read_to_end(&mut buffer)).map_err(cannot("read", &path))?;
         match Image::open(buffer.into()) {
             Ok(image) if (image.header.label, image.header.rank) == (label, rank) => Ok(image),
             Ok(_) => fail!(Checkpoint, "{} belongs to another checkpoint or rank", path.display()),
@@ -142,7 +141,7 @@ impl Disk {
         // The mark is made before the count and named after it. So it cannot appear in a folder that was removed in between.
         let folder = self.folder(label);
         let mark = folder.join(format!("counting-{:016x}", draw_id()));
-        File::create_new(&mark).map_err(cannot("confirm", &folder))?;
+        create_new(&mark).map_err(cannot("confirm", &folder))?;
         while self.count(label)? < label.ranks && await_more() {}
         let (written, ranks) = (self.count(label)?, label.ranks);
         if written < ranks {
@@ -161,7 +160,7 @@ impl Disk {
 
     /// Makes sure that the checkpoint never counts, even if it is confirmed later.
     pub fn abandon(&self, label: Label) -> Result {
-        File::create(self.tombstone(label))
+        above_standard(|| File::create(self.tombstone(label)))
             .and_then(|_| sync(&self.run_folder(label.run)))
             .map_err(cannot("withdraw", &self.folder(label)))
     }
@@ -193,7 +192,7 @@ impl Disk {
     pub fn sign_in(&self, label: Label, rank: Rank) -> Result {
         let folder = self.unfinalized(label);
         ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))
-            .and_then(|()| File::create_new(folder.join(rank.to_string())).map(drop))
+            .and_then(|()| create_new(&folder.join(rank.to_string())).map(drop))
             .map_err(cannot("write to", &folder))
     }
 
@@ -231,7 +230,11 @@ impl Disk {
     }
 
     pub fn latest(&self, run: u64) -> Result<Option<Label>> {
-        for label in self.labels(run)?.into_iter().rev() {
+        self.latest_up_to(run, u64::MAX)
+    }
+
+    pub fn latest_up_to(&self, run: u64, number: u64) -> Result<Option<Label>> {
+        for label in self.labels(run)?.into_iter().rev().filter(|label| label.number <= number) {
             if self.has(label)? {
                 return Ok(Some(label));
             }
@@ -260,14 +263,22 @@ fn exists(path: &Path) -> Result<bool> {
     fs::exists(path).map_err(cannot("look for", path))
 }
 
+fn open(path: &Path) -> io::Result<File> {
+    above_standard(|| File::open(path))
+}
+
+fn create_new(path: &Path) -> io::Result<File> {
+    above_standard(|| File::create_new(path))
+}
+
 fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create_new(path)?;
+    let mut file = create_new(path)?;
     file.write_all(bytes)?;
     file.sync_all()
 }
 
 fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    open(folder)?.sync_all()
 }
 
 fn ignoring<T: Default>(kind: io::ErrorKind, result: io::Result<T>) -> io::Result<T> {

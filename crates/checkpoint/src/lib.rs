@@ -43,7 +43,7 @@ mod task;
 
 pub use crate::checkpoints::{Array, Checkpoints, WindowUse};
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
-pub use crate::resilient::run_resilient;
+pub use crate::resilient::{check_no_earlier_loop, run_resilient};
 
 /// Prints a line in one write, so that ranks do not interleave.
 fn announce(text: std::fmt::Arguments) {

@@ -10,6 +10,7 @@
 //! An error may reach only some ranks, but every path leads to the vote, which gives all the same answer. Restoring is
 //! part of a pass, so a fault during recovery is just another pass that failed.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,15 +25,28 @@ use crate::{announce, first_rank, share};
 const HAS_SUCCEEDED: u32 = 1;
 const CAN_GO_ON: u32 = 2;
 
+static HAS_RUN: AtomicBool = AtomicBool::new(false);
+
+/// Fails if this process has entered [`run_resilient`] before. A binding asks before it prepares for the loop.
+pub fn check_no_earlier_loop() -> Result {
+    if HAS_RUN.load(Ordering::Relaxed) {
+        fail!(Misuse, "a process has only one resilient loop, since a spare would enter the first");
+    }
+    Ok(())
+}
+
 /// Runs `pass` until it has succeeded on every rank. After a fault, spares take the places of the ranks that were lost,
 /// and all run it again from the last checkpoint. Any other error of any rank ends the loop for all.
 ///
 /// `world` is the job's, and must be unused: a spare could not repeat what the others had done with it. Each pass gets
 /// a new communicator of the same ranks. Every other that has more than one member is revoked by a fault.
+/// A second loop is refused.
 pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
     mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
+    check_no_earlier_loop()?;
+    HAS_RUN.store(true, Ordering::Relaxed);
     if world.has_been_used() {
         fail!(
             Misuse,

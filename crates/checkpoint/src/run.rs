@@ -59,13 +59,12 @@ impl Run {
         self.disk.begin_run(self.id, &Record { build, batch_job: batch_job(), origin: self.origin })
     }
 
-    /// Chooses the latest checkpoint that this job has written or started from, and abandons any that is later.
-    pub fn go_back(&self) -> Result<Option<Label>> {
-        let Some(choice) = self.disk.latest(self.id)?.or(self.origin) else { return Ok(None) };
-        for later in self.disk.labels(self.id)?.into_iter().filter(|label| label.number > choice.number) {
-            self.disk.abandon(later)?;
-        }
-        Ok(Some(choice))
+    /// The latest checkpoint up to `ceiling` that this job has written or started from, and all folders that are later.
+    pub fn choose(&self, ceiling: Option<u64>) -> Result<(Option<Label>, Vec<Label>)> {
+        let latest = self.disk.latest_up_to(self.id, ceiling.unwrap_or(u64::MAX))?;
+        let Some(choice) = latest.or(self.origin) else { return Ok((None, Vec::new())) };
+        let later = self.disk.labels(self.id)?.into_iter().filter(|label| label.number > choice.number);
+        Ok((Some(choice), later.collect()))
     }
 
     /// Removes what can never be chosen again, now that `saved` is confirmed in memory and on disk.

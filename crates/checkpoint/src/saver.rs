@@ -35,6 +35,8 @@ struct Ledger {
     origins_build: Option<u64>,
     saved: Option<Label>,
     pending: Option<Label>,
+    /// A recovery has begun to abandon the checkpoints with higher numbers, so none of them may be chosen.
+    ceiling: Option<u64>,
     /// A commit was due, and a busy disk or a fault has kept it from being written.
     is_owed: bool,
     /// The last write that has ended failed.
@@ -44,6 +46,8 @@ struct Ledger {
 /// This rank's work on the pending checkpoint.
 #[derive(Default)]
 struct Work {
+    /// This process was there when the write was decided, so no other can have written its rank's file.
+    is_own: bool,
     writing: Option<Task>,
     /// Rank 0's.
     counting: Option<Task>,
@@ -145,13 +149,37 @@ impl Saver {
 
     /// Chooses the latest checkpoint on disk. All ranks call it.
     pub fn go_back(&mut self, comm: &Communicator) -> Result<Option<Label>> {
-        let choice = if comm.rank() == 0 { self.run().go_back()? } else { None };
+        let (choice, later) =
+            if comm.rank() == 0 { self.run().choose(self.ledger.ceiling)? } else { (None, Vec::new()) };
         self.ledger.saved = share(comm, &choice, 0)?;
         self.ledger.version += 1;
         if self.ledger.pending == self.ledger.saved {
             (self.ledger.pending, self.ledger.has_failed, self.work) = (None, false, Work::default());
         }
+        if let Some(saved) = self.ledger.saved {
+            self.abandon_beyond(comm, saved.number, |disk| {
+                later.into_iter().try_for_each(|label| disk.abandon(label))
+            })?;
+        }
         Ok(self.ledger.saved)
+    }
+
+    /// Has rank 0 `abandon` checkpoints beyond `number`, which it has picked already. All ranks call it.
+    ///
+    /// Rank 0 may be paused, and act long after the job has left it out. So all ranks first give up those checkpoints.
+    fn abandon_beyond(
+        &mut self,
+        comm: &Communicator,
+        number: u64,
+        abandon: impl FnOnce(&Disk) -> Result,
+    ) -> Result {
+        self.ledger.ceiling = Some(number);
+        self.ledger.version += 1;
+        comm.barrier()?;
+        if comm.rank() == 0 {
+            abandon(&self.disk)?;
+        }
+        Ok(comm.barrier()?)
     }
 
     /// For a pass that starts from checkpoint `number`, and may undo what the program did after that. So no later one may ever
@@ -159,19 +187,25 @@ impl Saver {
     pub fn begin_pass(&mut self, comm: &Communicator, number: u64) -> Result {
         match self.ledger.pending {
             Some(label) if label.number > number => {
-                let has_failed = self.work.writing.as_ref().and_then(Task::error).is_some();
-                let lacks_a_file = first_rank(comm, has_failed)?.is_some();
-                if comm.rank() == 0 {
-                    self.disk
-                        .abandon(label)
-                        .or_else(|error| if lacks_a_file { Ok(()) } else { Err(error) })?;
+                if first_rank(comm, self.work.is_own && self.work.writing.is_none())?.is_none() {
+                    let has_failed = self.work.writing.as_ref().and_then(Task::error).is_some();
+                    let lacks_a_file = first_rank(comm, has_failed)?.is_some();
+                    self.abandon_beyond(comm, number, |disk| {
+                        disk.abandon(label).or_else(|error| if lacks_a_file { Ok(()) } else { Err(error) })
+                    })?;
+                } else if comm.rank() == 0 {
+                    // A write never began, so it can never be whole. This only frees its room, and the recovery needs no disk.
+                    let disk = self.disk.clone();
+                    self.queue_tidying(move || disk.abandon(label));
                 }
-                comm.barrier()?;
                 self.ledger.version += 1;
                 (self.ledger.pending, self.last_start, self.work.hope) = (None, None, None);
             }
             Some(label) if comm.rank() == 0 && self.work.counting.is_none() => self.start_count(label),
             _ => {}
+        }
+        if self.ledger.ceiling.take().is_some() {
+            self.ledger.version += 1;
         }
         self.start_tidying(comm, None);
         Ok(())
@@ -190,7 +224,7 @@ impl Saver {
         if takes_on {
             (self.ledger.pending, self.ledger.is_owed) = (Some(label), false);
             (self.work, self.was_interrupted, self.last_start) =
-                (Work::default(), false, Some(Instant::now()));
+                (Work { is_own: true, ..Work::default() }, false, Some(Instant::now()));
         }
         takes_on
     }
@@ -270,17 +304,24 @@ impl Saver {
         if comm.rank() > 0 {
             return;
         }
-        let (run, ledger, hold, earlier) = (self.run(), self.ledger, self.hold.clone(), self.tidying.take());
+        let (run, ledger, hold) = (self.run(), self.ledger, self.hold.clone());
         let tidy = move || {
-            if let Some(earlier) = earlier {
-                earlier.wait();
-            }
             failed.map_or(Ok(()), |label| run.disk.remove(label))?;
             run.begin(ledger.build)?;
             hold.get_or_init(|| run.disk.hold(run.id));
             run.tidy(ledger.saved)
         };
-        self.tidying = Some(Task::spawn(|| tidy().inspect_err(|error| announce(format_args!("{error}")))));
+        self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
+    }
+
+    fn queue_tidying(&mut self, work: impl FnOnce() -> Result + Send + 'static) {
+        let earlier = self.tidying.take();
+        self.tidying = Some(Task::spawn(move || {
+            if let Some(earlier) = earlier {
+                earlier.wait();
+            }
+            work()
+        }));
     }
 
     /// Waits until no rank has anything more to do on the disk, or a fault comes. If a commit is owed, `latest` is written

@@ -14,10 +14,11 @@ use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
 use shoal_os::bookmarks::Parked;
 use shoal_os::jump::{Landing, with_landing};
+use shoal_os::unwinding::{Escape, contain};
 
 use super::baseline::Baseline;
 use crate::abi::*;
-use crate::env::init;
+use crate::env::{abort, init};
 use crate::error::errhandler::Listener;
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
@@ -30,6 +31,14 @@ struct Pass {
     /// The first that a call has met. The pass has then failed, whatever it returns.
     fault: Option<Failure>,
     older: Arc<Baseline>,
+}
+
+/// No vote can follow, and the other ranks would take the end of this process alone for a fault. So the job ends.
+impl Escape for Pass {
+    fn on_unwinding() {
+        let text = "a pass of the resilient loop was left by an exception or by the end of its thread; it must return";
+        abort::end(&Error::new(ERR_OTHER, text), ERR_OTHER)
+    }
 }
 
 static PASS: Mutex<Option<Pass>> = Mutex::new(None);
@@ -66,11 +75,8 @@ pub fn is_in_pass() -> bool {
 }
 
 pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Result {
-    static HAS_RUN: AtomicBool = AtomicBool::new(false);
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
-    if HAS_RUN.swap(true, Ordering::Relaxed) {
-        fail!(ERR_OTHER, "a process has only one resilient loop, since a spare would enter the first");
-    }
+    shoal_checkpoint::check_no_earlier_loop().map_err(|error| Error::new(ERR_OTHER, error))?;
     let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);
     MAY_RECOVER.store(init::get()?.expects_spares(), Ordering::Relaxed);
@@ -95,7 +101,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             with_landing(&mut |landing| {
                 OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
                 // SAFETY: the program gave this function for this argument.
-                code = unsafe { function(context) };
+                contain::<Pass>(&mut || code = unsafe { function(context) });
             });
             OWN_PASS.set(None);
             rma::rollback::take_accesses(&mut checkpoints.window_use);
@@ -198,7 +204,9 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
     let element = datatype.element.filter(|_| !region.is_empty()).map(|element| format!("{element:?}"));
     in_pass(|checkpoints, arrays| {
         // An array moves by way of a count of 0. Any other second use of a name is refused.
-        if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
+        if arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
+            checkpoints.check_move(&name, &region)?;
+        } else {
             checkpoints.restore_region(&name, element, &region)?;
             let windows = rma::rollback::note_restore(&region)?;
             checkpoints.window_use.restored |= windows;
