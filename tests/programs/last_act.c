@@ -1,5 +1,6 @@
-/* What a program may do after MPI_Finalize. usage: last_act table|own_pipe|_exit|exec|lose_a_rank */
+/* What a program may do after MPI_Finalize. usage: last_act table|own_pipe|own_filter|polite|_exit|exec|lose_a_rank */
 #include "check.h"
+#include <signal.h>
 
 int main(int argc, char **argv) {
     const char *act = argv[1];
@@ -10,7 +11,19 @@ int main(int argc, char **argv) {
     if (strcmp(act, "lose_a_rank") == 0 && rank == 1)
         _exit(0);
     MPI_Finalize();
-    for (int row = 0; strcmp(act, "table") == 0 && row < 1000000; row++)
+    bool has_filter = strcmp(act, "own_filter") == 0, is_polite = strcmp(act, "polite") == 0;
+    if (has_filter)
+        dup2(fileno(popen("exit 1", "w")), 1);
+    if (is_polite) {
+        struct sigaction old;
+        sigaction(SIGPIPE, NULL, &old);
+        if (old.sa_handler != SIG_DFL || signal(SIGPIPE, SIG_IGN) != SIG_DFL)
+            abort();
+        raise(SIGPIPE);
+        sigaction(SIGPIPE, &old, NULL);
+    }
+    bool prints = has_filter || is_polite || strcmp(act, "table") == 0;
+    for (int row = 0; prints && row < 1000000; row++)
         printf("row %d\n", row);
     if (strcmp(act, "own_pipe") == 0)
         return pipe(ends) || close(ends[0]) || write(ends[1], "result", 6);

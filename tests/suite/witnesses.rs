@@ -88,6 +88,24 @@ fn sigpipe_after_finalizing_is_a_failure_unless_the_wrapper_has_stopped_reading(
 }
 
 #[test]
+fn sigpipe_from_a_programs_own_filter_is_a_failure() {
+    let run = wrapped(r#""$@"; echo done"#, "last_act", "own_filter").layout("1x2").run();
+    assert_eq!(run.status.code(), Some(141), "{run}");
+}
+
+#[test]
+fn a_finalized_program_sees_the_default_for_sigpipe_and_can_put_it_back() {
+    let run = wrapped(r#""$@" | head -n 1"#, "last_act", "polite").layout("1x2").run();
+    assert!(run.status.success() && run.stdout.matches("row 0").count() == 2, "{run}");
+}
+
+#[test]
+fn a_wrapper_may_stop_a_tool_that_never_starts_mpi() {
+    let run = run_wrapped(r#""$@" | cat; sleep 3; echo went on"#, "serial_tool", "");
+    assert!(run.status.success() && run.stdout.matches("went on").count() == 2, "{run}");
+}
+
+#[test]
 fn a_wrapped_program_may_end_without_its_exit_handlers() {
     let script = r#""$@"; exit $?"#;
     for layout in ["1x16", "12x2"] {

@@ -28,7 +28,9 @@ static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         // A program that calls none of the recovery functions has no use for one.
         exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
-        if exit::is_linked_with("libmpi") {
+        shoal::init::outlet::note_given_streams();
+        // A serial tool that was only built with `mpicc` is no rank.
+        if exit::may_call("libmpi", &["MPI_Init", "MPI_Session_init"]) {
             shoal::init::rank_monitor::watch_from_loading();
         }
         exit::buffer_stdout_by_lines();

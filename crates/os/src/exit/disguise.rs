@@ -1,12 +1,13 @@
-//! Hiding Shoal's handler of the requests to end from the program, which sees the action that it has replaced.
+//! Hiding Shoal's handlers of SIGPIPE and the requests to end from the program, which sees the actions that they replace.
 //!
 //! A program's handler often ends by doing what would have happened without it. Some then obey the default action, and
 //! others go on. Both would call Shoal's handler if they saw it, and that could not tell which they mean.
 
 use std::ffi::c_int;
 
-use libc::sighandler_t;
+use libc::{SIGPIPE, sighandler_t};
 
+use super::broken_pipe;
 use super::signals::{REPLACED, REQUESTS_TO_END, handle, own_handler};
 
 unsafe extern "C" {
@@ -20,7 +21,14 @@ unsafe extern "C" {
 /// C's `struct sigaction`.
 pub type SignalAction = libc::sigaction;
 
+fn is_own(handler: sighandler_t) -> bool {
+    handler == own_handler() || handler == broken_pipe::own_handler()
+}
+
 fn replaced(signal: c_int) -> Option<SignalAction> {
+    if signal == SIGPIPE {
+        return broken_pipe::replaced();
+    }
     let is_it = |(caught, _): &&(c_int, SignalAction)| *caught == signal && REQUESTS_TO_END.contains(caught);
     REPLACED.get()?.iter().find(is_it).map(|&(_, action)| action)
 }
@@ -28,7 +36,10 @@ fn replaced(signal: c_int) -> Option<SignalAction> {
 /// A program that puts back the action that it saw puts back Shoal's handler.
 fn note_setting(signal: c_int, handler: sighandler_t) {
     if replaced(signal).is_some_and(|action| action.sa_sigaction == handler) {
-        handle(signal, libc::SA_ONSTACK);
+        match signal {
+            SIGPIPE => broken_pipe::install(broken_pipe::own_handler()),
+            _ => handle(signal, libc::SA_ONSTACK),
+        }
     }
 }
 
@@ -43,9 +54,7 @@ pub unsafe fn sigaction(signal: c_int, new: *const SignalAction, old: *mut Signa
         if __sigaction(signal, new, old) != 0 {
             return -1;
         }
-        if let Some((old, shown)) =
-            old.as_mut().filter(|it| it.sa_sigaction == own_handler()).zip(replaced(signal))
-        {
+        if let Some((old, shown)) = old.as_mut().filter(|it| is_own(it.sa_sigaction)).zip(replaced(signal)) {
             *old = shown;
         }
         if let Some(handler) = handler {
@@ -63,5 +72,5 @@ pub unsafe fn signal(signal: c_int, handler: sighandler_t, is_system_v: bool) ->
     // SAFETY: the caller answers for the handler.
     let old = unsafe { if is_system_v { sysv_signal(signal, handler) } else { bsd_signal(signal, handler) } };
     note_setting(signal, handler);
-    replaced(signal).filter(|_| old == own_handler()).map_or(old, |shown| shown.sa_sigaction)
+    replaced(signal).filter(|_| is_own(old)).map_or(old, |shown| shown.sa_sigaction)
 }

@@ -34,7 +34,7 @@ pub fn raise_shield(library: &str, prefixes: &[&str]) {
     let is_hydra =
         |pid: Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"hydra_pmi_proxy\n");
     if process::getppid().is_some_and(is_hydra)
-        && is_wanted(library, prefixes)
+        && may_call(library, prefixes)
         && program_threads().is_ok_and(|threads| threads == 1)
     {
         // Without one the program runs as well.
@@ -50,7 +50,7 @@ pub fn hide_crash(is_hidden: bool) {
 }
 
 /// Whether the executable itself needs a library whose name starts with `library`.
-pub fn is_linked_with(library: &str) -> bool {
+fn is_linked_with(library: &str) -> bool {
     let mut is_linked = None;
     // The executable comes first.
     objects::for_each(Listing::Locked, None, &mut |object| {
@@ -59,7 +59,8 @@ pub fn is_linked_with(library: &str) -> bool {
     is_linked == Some(true)
 }
 
-fn is_wanted(library: &str, prefixes: &[&str]) -> bool {
+/// Whether the executable is linked with `library`, and some other object names a function that starts with one of `prefixes`.
+pub fn may_call(library: &str, prefixes: &[&str]) -> bool {
     let mut is_named = false;
     objects::for_each(Listing::Locked, None, &mut |object| {
         is_named |= !object.is_named(library) && prefixes.iter().any(|prefix| object.has_name_like(prefix));

@@ -31,7 +31,7 @@ mod limits;
 mod modex;
 mod node_leader;
 pub mod node_monitor;
-pub(crate) mod outlet;
+pub mod outlet;
 mod program;
 pub mod rank_monitor;
 mod records;

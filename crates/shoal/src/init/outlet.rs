@@ -3,13 +3,28 @@
 //! A witness must not keep such a filter's input open, since the program may wait for the filter to end.
 
 use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::process::Stdio;
+use std::sync::OnceLock;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::fstat;
 use rustix::process::Pid;
 use rustix::stdio::{stderr, stdout};
 
 use super::task::stat_field;
+
+/// The devices and inodes of the output and errors that this process was given.
+static GIVEN: OnceLock<[Option<(u64, u64)>; 2]> = OnceLock::new();
+
+/// For the earliest moment, before the program can put a filter of its own in their place. Only the first call counts.
+pub fn note_given_streams() {
+    GIVEN.get_or_init(|| [stdout(), stderr()].map(identity));
+}
+
+fn identity(stream: impl AsFd) -> Option<(u64, u64)> {
+    fstat(stream).ok().map(|stat| (stat.st_dev, stat.st_ino))
+}
 
 /// Whether `stream` leaves by a pipe that is not `process`'s own. Those of ksh93 are sockets.
 pub(super) fn is_other_pipe(stream: u8, process: &str) -> bool {
@@ -35,11 +50,12 @@ pub(super) fn has_filter(shell: Pid) -> bool {
     )
 }
 
-/// Whether the reader of this process's output or errors has left, as `head` does. A SIGPIPE is then the wrapper's own choice.
+/// Whether the reader of a stream that this process was given has left, as `head` does. A SIGPIPE is then the wrapper's own choice.
 pub(crate) fn has_lost_reader() -> bool {
     let mut streams = [stdout(), stderr()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
     let _ = poll(&mut streams, Some(&Timespec::default()));
-    streams.iter().any(|stream| stream.revents().intersects(PollFlags::ERR | PollFlags::HUP))
+    let is_given = |stream: &&PollFd| GIVEN.get().is_some_and(|given| given.contains(&identity(stream)));
+    streams.iter().filter(is_given).any(|stream| stream.revents().intersects(PollFlags::ERR | PollFlags::HUP))
 }
 
 /// What a child needs to keep the outlet of `stream` open.

@@ -83,6 +83,7 @@ fn summon(lever: Lever, stage: u8) -> io::Result<OwnedFd> {
 
 /// Is the monitor of `process`.
 pub fn attend(process: i32, lever: Lever) -> io::Result<()> {
+    outlet::note_given_streams();
     let (socket, mut stage) = (io::stdin(), [LOADED]);
     let handle = receive_with_files(&socket, &mut stage).and_then(|(_, mut files, _)| files.pop());
     let (handle, pid) = handle.zip(Pid::from_raw(process.max(0))).ok_or(io::ErrorKind::InvalidInput)?;

@@ -40,6 +40,7 @@ impl Job {
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
+        init::outlet::note_given_streams();
         init::rank_monitor::watch_startup();
         let settings =
             Settings::from_env().inspect_err(|_| init::defer_to_rank_0()).map_err(Error::startup)?;
