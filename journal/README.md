@@ -169,6 +169,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
 - [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
+- [Under Slurm, a bad `-wdir` was blamed on the program](bugs/bad-wdir-blamed-the-program.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
 - [A buffer that was passed by `%VAL` or `%REF` crashed](bugs/buffer-passed-by-val-crashes.md)
@@ -182,9 +183,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
 - [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
+- [The child of a rank that was left out changed a shared window](bugs/child_of_a_left_out_rank_spoils_a_window.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [A rank that had closed its standard output printed into its checkpoint](bugs/closed_stdout_damages_confirmed_checkpoints.md)
+- [A resilient model that closes its input at the end fails if there was a recovery](bugs/closing_an_input_fails_a_recovered_model.md)
 - [The flags of CMake and of pkg-config together printed an error](bugs/cmake-and-pkg-config-name-the-plugin-twice.md)
 - [Built with CMake, a section sent the wrong elements](bugs/cmake-build-sends-wrong-section.md)
 - [Naming `MPI::MPI_C` first ended valid jobs](bugs/cmake-with-c-first-gets-the-plain-mpif.md)
@@ -192,21 +196,27 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With `FC=mpifort`, CMake could not link C++ with Fortran](bugs/cmake-with-mpifort-cannot-link-mixed-code.md)
 - [A collective read of a device met a false end of file](bugs/collective-read-without-a-size.md)
 - [A transpose of columns hung beside small allreduces](bugs/column-transpose-beside-steps.md)
+- [A commit did not write out a reopened standard output](bugs/commit-leaves-reopened-stdout-in-its-buffer.md)
 - [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
+- [A commit succeeded though it could not write out a Fortran unit](bugs/commit-overlooks-a-lost-fortran-write.md)
 - [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
+- [A commit skipped a file whose file system had failed](bugs/commit-skips-a-file-whose-disk-has-failed.md)
 - [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
 - [`MPI_Compare_and_swap` refused an integer of a selected kind](bugs/compare_and_swap_refuses_an_f90_integer.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
 - [Coverage notes went to one misnamed file](bugs/coverage-notes-go-to-one-misnamed-file.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
+- [Once the disk had failed, a crash inside a commit ended the job](bugs/crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
 - [Crashes used up a node's staging memory](bugs/crashes_use_up_a_nodes_staging_memory.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
 - [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
+- [On libfabric, a job stays stuck with no error after damage and loss have ended](bugs/damage_on_libfabric_strands_a_message.md)
 - [A right datatype was refused for the kind of its base variable](bugs/datatype-with-an-offset-is-refused.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
+- [Half-written checkpoints of dead jobs stay for good, and fill the disk](bugs/dead_jobs_half_written_checkpoints_fill_the_disk.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
 - [A short lack of kernel memory left a rank deaf](bugs/deaf-after-a-lack-of-memory.md)
 - [A link with a deep queue was called broken](bugs/deep-queues.md)
@@ -221,24 +231,31 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The warning of a detour named a node that does not exist](bugs/detour-warning-misnames-a-joined-node.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
 - [Going back to the disk left a later array as it was](bugs/disk-rollback-keeps-newer-array.md)
+- [`shoal doctor` passed a checkpoint directory that could not be written](bugs/doctor-passed-a-bad-checkpoint-directory.md)
 - [Dots in the names of nodes hid their racks](bugs/dotted-node-names-hide-racks.md)
 - [Each return to the disk cost one more image of memory](bugs/each-disk-rollback-leaks-an-image.md)
 - [A frozen rank of an earlier job overwrote the next job's file](bugs/earlier-jobs-writer.md)
+- [A crash before `MPI_Init`, or a sole task's, had status 0](bugs/early-crash-had-status-0.md)
+- [An older message let a restore undo a one-sided access](bugs/early-message-lets-a-restore-undo-an-access.md)
 - [A disk that came back empty was never written again](bugs/emptied-checkpoint-disk-is-never-used-again.md)
+- [The ends of a broken link were cut off before they had reported it](bugs/error-late-after-two-faults.md)
 - [`MPI_File_close` dropped the error of close(2)](bugs/error-of-closing.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
 - [Errors and inquiries did not cross the last link that heartbeats crossed](bugs/errors-missed-the-last-link.md)
 - [An error waited behind those of other communicators](bugs/errors-queued-behind-others.md)
+- [A C++ exception left the resilient loop half open](bugs/exception_leaves_the_loop_half_open.md)
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
 - [An excuse outlived its program](bugs/excuse-outlived-its-program.md)
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A forked child's exit gave its parent wrong sums](bugs/exit-of-a-forked-child.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [A `real(10)` buffer is summed as IEEE quadruple, with success](bugs/extended_reals_are_summed_as_quads.md)
 - [Asking `suspend-timeouts` for more time ended the job](bugs/extending-a-suspension-ended-the-job.md)
 - [Records that the last release had written in external32 read as rubbish](bugs/external32-old-records.md)
 - [external32 padded records as this machine does](bugs/external32-padding.md)
 - [external32 dropped a stride that was given in bytes](bugs/external32-stride.md)
 - [After a failed close, a late rank's shared write overwrote synced records](bugs/failed-close-rewinds-the-shared-pointer.md)
+- [A process that could not listen again stayed deaf](bugs/failed-listen-was-final.md)
 - [A job that could not write its result deleted its checkpoint](bugs/failed-output-deletes-checkpoint.md)
 - [The file of a failed pass was never synced](bugs/failed-pass-leaves-its-file-unsynced.md)
 - [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
@@ -261,8 +278,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
 - [On libfabric, MPI_Finalize hung on a paused rank](bugs/finalize-waits-for-paused-peer-on-libfabric.md)
 - [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
+- [A build with flags by hand lacks the plug-in, and can pass wrong elements](bugs/flags-by-hand.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
+- [`fork` deadlocks with a thread that makes a window under the program's own fork-safe mutex](bugs/fork_deadlocks_with_a_programs_atfork_lock.md)
+- [A forked child gets SIGSEGV, with no word of why, if the rank has no free descriptor](bugs/forked_child_crashes_without_a_free_file.md)
 - [The Fortran library aborted if it had no memory for a section's copy](bugs/fortran-copy-without-memory-aborts.md)
 - [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
 - [A Fortran file name kept its leading blanks](bugs/fortran-file-name-keeps-leading-blanks.md)
@@ -280,6 +300,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A new key found the attribute of a freed one](bugs/freed-keyval-came-back.md)
 - [Writes whose requests were freed passed a commit](bugs/freed-write-slips-through-a-commit.md)
 - [One outage failed all later `_from_group` calls](bugs/from_group_fails_for_good_after_an_outage.md)
+- [A frozen node held its launcher after the job had ended](bugs/frozen-node-held-its-launcher.md)
 - [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
 - [A full checkpoint disk ended a healthy job](bugs/full-checkpoint-disk-ends-job.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
@@ -287,7 +308,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [gfortran 11 moved the wrong elements of `class(*)`](bugs/gfortran-11-moves-wrong-elements-of-class-star.md)
-- [With gfortran 16, a name for `(cells%salt)` sends wrong data](bugs/gfortran-16-bracketed-parts.md)
+- [With gfortran 16, a name for `(cells%salt)` sent wrong data](bugs/gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
@@ -296,20 +317,27 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [With `-I` by hand, widened reals in a derived type were summed wrongly](bugs/handwritten-flags-sum-wide-reals-wrongly.md)
 - [A loop of recovery gave up on a broken link after 4 seconds, and not 48](bugs/hasty-rounds.md)
+- [`./model | head` in a wrapper failed a finished job](bugs/head-failed-a-finished-job.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
+- [An outage that heals fails a recovered job, on each machine that had lost its ranks](bugs/healed_outage_fails_a_machine_that_lost_its_ranks.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
 - [A huge page passed for a leak in two tests](bugs/huge-pages-passed-for-a-leak.md)
 - [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
+- [A bad link is not found while the rank that needs it computes](bugs/idle-link-is-found-late.md)
+- [The pause of a member that nobody needed ended a job with a window](bugs/idle_members_pause_ends_a_window_job.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
 - [The plug-in could not read some valid buffers](bugs/inherited-component-does-not-compile.md)
 - [An install killed a job that waited at its rendezvous](bugs/install-killed-a-job-at-its-rendezvous.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
+- [An invalid call fails the valid call before it](bugs/invalid-call-fails-the-one-before.md)
 - [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
 - [A loop of MPI_Iprobe never heard that its fifth source was lost](bugs/iprobe-of-a-fifth-source-never-fails.md)
 - [Other users could write in a join directory](bugs/join-directory-was-shared.md)
+- [`--join` refused `--ports` and `--address`](bugs/join_refuses_ports_and_address.md)
+- [The launcher of a node that has joined outlasts its job](bugs/joined-launcher-outlasts-its-job.md)
 - [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](bugs/kind-check-skips-most-datatypes.md)
@@ -321,6 +349,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A late rank that entered the call started the ten seconds afresh](bugs/late-entry-restarted-soundings.md)
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
+- [A repeated `_from_group` call succeeded for some members only, long after the fault](bugs/late-member-succeeded-alone.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
 - [A rank that woke just after its node was taken for paused](bugs/late-riser.md)
 - [After the other machine was lost, no signal ended the launcher](bugs/launcher-ignores-sigterm-and-timeout-after-a-machine-is-lost.md)
@@ -330,30 +359,38 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
 - [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](bugs/lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
+- [A rank that was left out appended its stale buffer](bugs/left-out-rank-appends-its-stale-buffer.md)
 - [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
 - [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
 - [With `-lgfortran`, a halo sent freed memory](bugs/lgfortran-turns-off-the-section-check.md)
+- [No receive would have been accepted by the `cxi` provider](bugs/libfabric-short-tags.md)
+- [libfabric wrote a byte into a file that had taken one of its descriptors](bugs/libfabric-writes-into-the-programs-files.md)
+- [A link with no way round was found only once a computing rank entered the call](bugs/link-unseen-while-its-peer-computes.md)
 - [A listening thread's wait failed before it could be cancelled](bugs/listener-fails-before-its-cancel.md)
 - [A living rank was excused in advance](bugs/living-rank-was-excused.md)
 - [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
 - [On a mount with local locks, two machines overwrote each other's synced records](bugs/local-locks.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
 - [`MPI_Win_lock_all` deadlocked with locks taken in rank order](bugs/lock_all_deadlocks_with_ordered_locks.md)
+- [A cycle of locks hung if a rank had an idle thread](bugs/lock_cycle_hangs_with_threads.md)
 - [A wait for a lock that had timed out kept others from it](bugs/lock_that_timed_out_keeps_others_out.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
 - [A long line got line breaks](bugs/long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
+- [Waits of over a second for a core had a healthy link taken for broken](bugs/long-waits-for-a-core.md)
 - [A long write of a healthy job failed another job's open](bugs/long-write-bars-another-job.md)
 - [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
 - [The loop hung on a rank in the program's own agreement](bugs/loop-hangs-on-an-agree.md)
 - [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
+- [Once an idle spare's node is silent, `shoal suspend-timeouts` is refused](bugs/lost_idle_spare_forbids_suspending_timeouts.md)
 - [A machine that was not upgraded was called absent](bugs/machine-of-another-build-was-called-absent.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
 - [Two living ranks could not exchange messages after a collective had failed for a pause](bugs/messages-after-a-pause.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
+- [`mlockall` filled a node's shared memory under a limit on the size of files](bugs/mlockall-fills-shared-memory.md)
 - [The shared pointer started again after a folder was moved](bugs/moved-folder.md)
 - [A recovery overlooked a stream whose file had been renamed](bugs/moved-forcing-file.md)
 - [A model that moves or swaps a protected array is wrong after a recovery](bugs/moved-protected-arrays.md)
@@ -362,12 +399,15 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
+- [A rank's own `mpiexec` failed under `--respawn`](bugs/nested-launch-failed-under-respawn.md)
 - [The communicator made after an outage failed for that outage](bugs/new-comm-fails-for-the-outage-before-it.md)
 - [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
 - [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
 - [Containers and tight limits](bugs/odd-surroundings.md)
 - [A failed pass's buffered send ended a job that had recovered](bugs/old-bsend-error-ends-recovered-job.md)
+- [In an old object, `MPI_Type_size(MPI_REAL)` gave 8 under `-fdefault-real-16`](bugs/old-objects-real-16.md)
+- [`MPI_Sizeof` ended the job in an object file of the last release](bugs/old-objects-sizeof-ends-the-job.md)
 - [One probe ended a job during another rank's pause](bugs/one-idle-probe-ends-a-job-for-a-pause.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
@@ -380,6 +420,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
 - [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
+- [A rank that died of its own failed filter gave status 0](bugs/own_filters_death_has_status_0.md)
+- [A partition puts off the error for a link that broke before it](bugs/partition-hides-a-broken-link.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
 - [A pause put off the error for a node that loses large packets](bugs/pause-puts-off-the-error-for-a-bad-port.md)
 - [A paused aggregator wrote old data over what the others had saved since](bugs/paused-aggregator-writes-old-data.md)
@@ -395,15 +437,20 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Printing a write's error let lost output end in status 0](bugs/printed-file-error.md)
 - [Private memory passed its budget](bugs/private-memory.md)
 - [`MPI_Get_count` gave twice the count under `-fdefault-real-8`](bugs/probe-counts-wide-reals-twice.md)
+- [Threads that probed one source shared a deadline](bugs/probes-shared-a-deadline.md)
 - [A put of structs inside a node took ten times their size](bugs/put-of-structs-takes-memory.md)
 - [Under `-fdefault-real-8`, every put of `MPI_REAL` ended the job](bugs/put-of-widened-reals-ends-the-job.md)
 - [In Python, commits saved an array that the model had dropped](bugs/python-commit-saves-an-array-that-the-model-has-dropped.md)
 - [A Python model that used `COMM_SELF` could not recover](bugs/python-loop-fails-after-using-comm-self.md)
 - [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
 - [mpi4py's `sendrecv` crashed a survivor](bugs/python-sendrecv.md)
+- [mpi4py's lower-case `allreduce` hung the survivors of a crash](bugs/python_allreduce_hangs_after_a_crash.md)
+- [`Revoke` still misses mpi4py's lower-case reductions on an intercommunicator](bugs/python_allreduce_on_an_intercomm_misses_revoke.md)
+- [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
 - [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
+- [A thread that reused a closed number got `MPI_File_write_at`'s data in its own file](bugs/racing-thread-gets-shoals-write.md)
 - [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
@@ -412,6 +459,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
 - [A program that recovered by a revocation and a `_from_group` call failed in `MPI_Finalize`](bugs/recovery-by-from-group-failed-finalize.md)
 - [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
+- [A recovery did not close unit 6](bugs/recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
 - [A nonblocking collective write that was refused blocked](bugs/refused-iwrite-all-blocks.md)
@@ -430,15 +478,21 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`--respawn` ignored a Fortran runtime error](bugs/respawn-ignored-an-exit.md)
 - [A process that was respawned after an upgrade ran another model](bugs/respawn-mixed-two-libraries.md)
 - [No process could be respawned once the job's folder was renamed](bugs/respawn-refused-in-a-renamed-folder.md)
+- [A respawned process gives up for good if the join directory's disk is full for a moment](bugs/respawn_gives_up_on_a_full_disk.md)
+- [Respawning kept a terminated job running](bugs/respawn_keeps_a_terminated_job_running.md)
+- [`--respawn` does not replace a rank that crashes behind `| tee`](bugs/respawn_misses_a_crash_behind_a_pipeline.md)
+- [A respawned rank ran an edited Python script](bugs/respawn_runs_an_edited_python_script.md)
 - [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
 - [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
 - [Respawns used up the launcher's open files](bugs/respawns-used-up-files.md)
+- [Respawned processes waited for a job whose ranks had all died](bugs/respawns-waited-for-a-dead-job.md)
 - [A restore overwrote quicker ranks' accumulates](bugs/restore-overwrites-one-sided-update.md)
 - [A job with other arguments resumed a checkpoint](bugs/resume-accepts-other-arguments.md)
 - [A program with one more array resumed a checkpoint that lacked it](bugs/resume-accepts-other-arrays.md)
 - [An array was resumed as another type](bugs/resume-reads-an-array-as-another-type.md)
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
+- [A job resumed a checkpoint in which one of its arrays had no elements](bugs/resume_accepts_an_array_that_was_empty.md)
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
@@ -448,14 +502,20 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A running job recovered from another job's checkpoint](bugs/running-job-loads-another-jobs-checkpoint.md)
 - [In Rust, a fault on one thread of a pass left the others waiting](bugs/rust-loop-hangs-with-two-threads.md)
 - [In Rust, a pass that had met a fault could finish the loop](bugs/rust-pass-that-met-a-fault-succeeds.md)
+- [In Rust a second resilient loop was not refused](bugs/rust_second_loop_is_not_refused.md)
+- [In Rust, a job that has recovered fails at its first collective after the loop](bugs/rust_world_is_dead_after_the_loop.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
+- [Without socket filters, any user could write to a job's local sockets](bugs/sandbox-left-sockets-open.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
 - [A scalar that a function points to crashed, or sent other data](bugs/scalar-from-a-pointer-function-crashes.md)
 - [A scratch file outlived its failed pass](bugs/scratch-file-outlives-its-failed-pass.md)
 - [A pending collective's buffer was sent after the program had freed it](bugs/sealed-collectives.md)
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
 - [Failing or cancelling very many sends took minutes](bugs/search-for-a-send.md)
+- [A search missed the last link of a node](bugs/search-misses-a-last-link.md)
+- [Under `--respawn`, a script's second MPI program is refused](bugs/second_program_is_refused_under_respawn.md)
 - [A restore undid the broadcast of a seed](bugs/seed-from-the-clock.md)
+- [A sender that has forgotten a communicator finalizes, though its message is lost](bugs/sender-forgets-a-lost-message.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [A failed `MPI_Sendrecv` hid that it had taken a message](bugs/sendrecv-swallows-a-message.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
@@ -465,21 +525,27 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Numbers that are cut short, or wrap](bugs/short-numbers.md)
 - [After a short outage, a node that came back late was left out](bugs/short-outage-evicts-a-late-node.md)
 - [A partition that was never sent had arrived](bugs/short-partitioned-message.md)
+- [A queued shrink met the repeat of the agree before it](bugs/shrink-met-a-repeated-agree.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
+- [A signal cut off a filter of ksh93 unnoticed](bugs/signal-cut-off-a-filter-on-a-socket.md)
 - [A signal cut off a filter, and the status was 0](bugs/signal-cut-off-a-filter.md)
 - [A signal to a batch job killed its watchers](bugs/signal-killed-the-watchers.md)
+- [The handler of SIGPIPE was visible after `MPI_Finalize`](bugs/sigpipe_handler_is_not_hidden.md)
+- [SIGTERM ended idle spares though the program handled it](bugs/sigterm-killed-idle-spares.md)
 - [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [`MPI_Sizeof` gave a piece of the data as the size](bugs/sizeof-without-interface-gives-garbage.md)
 - [A transpose keeps copies of the slabs that arrive out of turn](bugs/slabs-out-of-turn.md)
 - [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
 - [A stalled checkpoint disk hid a crash](bugs/slow-checkpoint-disk-hides-a-crash.md)
+- [A link is reported while a third slow detour could carry its data](bugs/slow-detours-in-a-row.md)
 - [A link that was slow for a while cost RDMA for good](bugs/slow-link-costs-rdma-for-good.md)
 - [On libfabric, a slow link was taken for broken](bugs/slow-link-is-taken-for-broken-on-libfabric.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
 - [A signal was lost while Slurm's controller was away](bugs/slurm-controller-lost-a-signal.md)
 - [Slurm cut a task's record in two](bugs/slurm-cut-a-record.md)
+- [Under `mpiexec` in Slurm, ranks waited in start-up for a task that had died](bugs/slurm-ranks-waited-for-a-dead-task.md)
 - [Under Slurm, a slow reader lost output](bugs/slurm-slow-reader-lost-output.md)
 - [Under Slurm, mpiexec started too few ranks, or too many on a node](bugs/slurm-step-had-the-wrong-shape.md)
 - [Under Slurm, a job that was over waited for a stopped rank](bugs/slurm-step-waited-for-a-stopped-rank.md)
@@ -490,14 +556,19 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
+- [The spare for rank 0 read an empty input](bugs/spare_for_rank_0_reads_empty_input.md)
 - [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
 - [Spares alone ignored the disk's checkpoint](bugs/spares-ignore-the-disks-checkpoint.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [Spares never joined if the last member died just after its rebuild](bugs/spares-lost-with-the-last-member.md)
+- [A provider that spins inside a call hangs the job, with no error](bugs/spinning_provider_hangs_the_job.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
+- [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](bugs/stale-pmi-fd.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](bugs/stalled-deletion.md)
+- [With libfabric, `MPI_Init` could free the environment under another thread](bugs/start-up-frees-the-environment.md)
+- [`MPI_Init` crashed a thread that had 32 KiB of stack](bugs/start-up-overflows-a-small-stack.md)
 - [A job that shares its core with others can be starved](bugs/starved-transposes.md)
 - [A profiler in a static library did not see Fortran's calls](bugs/static-profiler-misses-fortran-calls.md)
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
@@ -506,10 +577,15 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After an upgrade, `shoal status` denied that a running job existed](bugs/status-denied-a-job-of-another-build.md)
 - [`shoal status` misjudged a deadlock of wildcard receives](bugs/status-misjudged-a-wildcard-deadlock.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
+- [The test of the rule for the status had never run whole](bugs/status-rule-had-never-run.md)
 - [`shoal status` reported a deadlock in a healthy job](bugs/status-showed-a-deadlock-that-was-none.md)
 - [`shoal status` was slow on a crowded machine, and left out a stopped rank](bugs/status-slow-or-incomplete.md)
+- [`shoal status` calls a running job STOPPED, for a rank that was replaced](bugs/status_blames_a_rank_that_was_replaced.md)
+- [`shoal status` gave pid 0 for a newcomer](bugs/status_gives_pid_0_for_a_respawned_rank.md)
+- [After a respawn on a host, `shoal status` no longer sees that its link is slow](bugs/status_misses_a_slow_link_after_a_respawn.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [Stopping a tool that never calls MPI killed its wrapper](bugs/stopped_tool_kills_its_wrapper.md)
 - [A store beside a long put failed the window](bugs/store_beside_a_long_put_fails_the_window.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
 - [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
@@ -539,6 +615,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Global Arrays did not compile with CMake](bugs/three-cmake-flags-break-global-arrays.md)
 - [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [`--timeout` did not cover the rendezvous](bugs/timeout-missed-the-rendezvous.md)
+- [`system("./mpi_tool")` hung under Slurm](bugs/tool-of-a-rank-hung-under-slurm.md)
 - [After a replacement, two messages named the wrong thing](bugs/tools-misnamed-former-spares.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [`transpose(cells%salt)` sent the other components](bugs/transpose-of-a-component-sends-other-components.md)
@@ -549,9 +627,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
+- [A unit that a pass has read to its end is not watched after a recovery](bugs/unit_that_was_read_to_its_end_is_not_watched.md)
 - [The loop hung on a partitioned send that was not ready](bugs/unready-partition.md)
+- [A join directory that the machines do not share shows only at the first crash](bugs/unshared_join_directory_is_found_at_the_first_crash.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
+- [A `--report` that could not be written was found only at the end](bugs/unwritable-report-was-found-last.md)
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
 - [A wait succeeded for a commit that had skipped the disk](bugs/wait-confirms-commit-that-skipped-disk.md)
@@ -561,6 +642,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [What no launcher tells](bugs/what-launchers-do-not-tell.md)
 - [A widened `MPI_REAL` was refused for one count only](bugs/wide-real-is-refused-for-a-count-of-two.md)
 - [A wildcard receive hung on the second lost rank](bugs/wildcard-and-a-second-loss.md)
 - [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
@@ -575,8 +657,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A machine that woke after its job had failed ran on for ten minutes](bugs/woken-machine-outlasted-its-job.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
+- [A rank 0 that woke after it was left out withdrew the confirmed checkpoint](bugs/woken_rank_0_withdraws_the_confirmed_checkpoint.md)
 - [A rank that was left out got stale data from `MPI_Rget`](bugs/woken_rank_rgets_stale_data.md)
 - [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
+- [A wrapped program's `_exit(0)` counted as status 1](bugs/wrapped-exit-0-failed.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
 - [A wrapper with a dummy `buffer(..)` received into the wrong place](bugs/wrapper-of-any-rank-receives-into-wrong-place.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)
+- [Locks taken hand over hand hung beside `MPI_Win_lock_all`](bugs/yielded_lock_hangs_lock_all.md)

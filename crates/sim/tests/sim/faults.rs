@@ -262,6 +262,13 @@ fn a_slow_node_is_not_left_out_while_many_ranks_connect_to_it() {
     all_pass(faults::FIRST_WITH_WEATHER + 2050, 1);
 }
 
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a vote took")]
+fn a_vote_ends_in_time_after_outages() {
+    all_pass(9_000_910_045_490, 1);
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();

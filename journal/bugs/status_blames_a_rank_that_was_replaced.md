@@ -1,0 +1,17 @@
+# `shoal status` calls a running job STOPPED, for a rank that was replaced
+
+Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/status_blames_a_rank_that_was_replaced) is expected to fail. No fix has been tried.
+
+**Kind:** wrong diagnosis.
+
+**Promise:** P154. docs/diagnosing.md: `STOPPED` means that "no collective waits for them yet", and ranks that nobody waits for come last, as `RUNNING, but`.
+
+**What happens:** one rank of a node is stopped, left out and replaced by a spare. The job runs on, with a straggler. For as long as the old process exists, the verdict is "STOPPED: rank 1", which hides the straggler and would hide a slow link: 3 runs of 3. An operator has no sign that this rank is no longer in the job.
+
+**Control:** if the rank is killed instead, the verdict is STRAGGLER.
+
+**Cause** (read): `Gone` (crates/cli/src/status/activity.rs) is only for whole nodes, so a single evicted process keeps the state `Stopped`.
+
+**Suggested fix:** have the agent report each evicted process as gone.
+
+**Last release:** has it too.
