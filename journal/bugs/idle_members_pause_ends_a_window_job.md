@@ -12,6 +12,6 @@ Fetches are judged by their results, since a spin lock and a counter of tasks ma
 **Test.** `a_window_outlasts_the_pause_of_a_member_that_nobody_needs` in `tests/suite/window_completion.rs`, and the unit tests of `polling.rs`.
 
 **Cost.** During a silence each fetch waits for its result. Shoal cannot see loads and stores, so a rank that works by those alone, between syncs or unlocks, cannot be told from one that polls, and still gets the error.
-So does one that keeps fetching the same values. A loop that waits for a silent rank, but fetches something new in each turn, gets none until that stops changing.
+So does one that keeps fetching the same values. A loop that waits for a silent rank, but fetches something new in each turn, [got none](polling_that_fetches_news_hangs.md).
 
 **The finder's script** resumed the rank a second after the others had entered `MPI_Win_free`, which needs it and rightly fails. With the pause ending at 12 s, it passes with the release 8e622f71 and with this fix, and fails between the two.

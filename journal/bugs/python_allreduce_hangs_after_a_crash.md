@@ -11,4 +11,4 @@ Revoking every duplicate would break ULFM programs that keep one for their recov
 
 **Test.** `revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py`, in `tests/suite/examples.rs`. It also fails if mpi4py changes how it keeps the duplicate.
 
-**Cost.** None is known.
+**Cost.** At first this [also reached other libraries' duplicates](revoke_reaches_a_librarys_own_duplicate.md).

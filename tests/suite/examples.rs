@@ -28,6 +28,11 @@ fn revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py() {
     assert_eq!(run.stdout, "3 are left\n", "{run}");
 }
 
+#[test]
+fn revoking_spares_a_duplicate_that_another_library_keeps_as_mpi4py_does() {
+    crate::passes_on("1x2", "block", "librarys_duplicate", "outlives_its_revoked_parent");
+}
+
 /// Neither half has a majority. The jobs mostly wait, so they take no turn.
 #[test]
 fn an_example_that_gives_up_says_why_and_fails() {

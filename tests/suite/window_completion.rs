@@ -148,3 +148,11 @@ fn a_fault_from_before_a_window_was_made_does_not_excuse_its_failure() {
 fn the_first_get_with_a_request_of_a_rank_that_was_left_out_fails() {
     assert_eq!(run("1x3", "tickets_after_being_left_out 1").assert_passed_with_status(1), 3);
 }
+
+/// The exit races with a message of the origin, so there are several targets and jobs.
+#[test]
+fn a_target_may_exit_as_soon_as_its_exposure_epoch_has_ended() {
+    for _ in 0..5 {
+        Program::test("exit_after_exposure").job("").layout("4x1").run().assert_passed();
+    }
+}

@@ -4,7 +4,7 @@
 //! which returns the callback's own code, and an attribute that could not be deleted stays.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,6 +32,8 @@ struct Key {
     /// Gives the duplicate's value, if it is to have one.
     copy: Callback<Option<Address>>,
     delete: Callback<()>,
+    /// Where the delete function lies, which tells whose key it is.
+    delete_address: Option<usize>,
 }
 
 /// Takes the bits of an object's handle, the keyval and the value.
@@ -82,13 +84,14 @@ pub fn create_keyval<H: Annotated>(
                 .map(|()| (is_copied != 0).then(|| result.get()))
         }
     });
+    let delete_address = delete.map(|delete| delete as usize);
     let delete = Box::new(move |object, keyval, value| {
         // SAFETY: likewise.
         let code =
             delete.map(|delete| call_back(|| unsafe { delete(H::from_bits(object), keyval, value, state) }));
         Error::of_callback(code.unwrap_or(SUCCESS), "an attribute's delete function")
     });
-    let key = |handle| Some(Arc::new(Key { handle, kind: H::KIND, copy, delete }));
+    let key = |handle| Some(Arc::new(Key { handle, kind: H::KIND, copy, delete, delete_address }));
     keyval.set(to_int(KEYS.insert_named(key)?));
     Ok(())
 }
@@ -139,9 +142,19 @@ pub fn delete_attr(object: impl Annotated, keyval: c_int) -> Result {
     find(object, keyval)?.map_or(Ok(()), |attribute| attribute.delete(object))
 }
 
-/// Whether one of the object's attributes has this value.
-pub fn has_value(object: impl Annotated, value: Address) -> Result<bool> {
-    Ok(lock(&object.annotations()?.attributes).iter().any(|each| each.value == value))
+/// Whether mpi4py has given the object an attribute with this value.
+pub fn has_value_of_mpi4py(object: impl Annotated, value: Address) -> Result<bool> {
+    let found = lock(&object.annotations()?.attributes).iter().find(|each| each.value == value).cloned();
+    Ok(found.and_then(|attribute| attribute.key.delete_address).is_some_and(is_in_mpi4py))
+}
+
+fn is_in_mpi4py(code: usize) -> bool {
+    // SAFETY: zeroes are a valid `Dl_info`, and the name of an object that is found is terminated.
+    unsafe {
+        let mut found: libc::Dl_info = std::mem::zeroed();
+        libc::dladdr(std::ptr::without_provenance(code), &raw mut found) != 0
+            && CStr::from_ptr(found.dli_fname).to_string_lossy().contains("mpi4py/MPI.")
+    }
 }
 
 /// Gives a duplicate what the keys' callbacks say. After an error, freeing it deletes what it has been given.

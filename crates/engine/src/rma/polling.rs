@@ -1,10 +1,11 @@
 //! Failing a window that the program polls while a member is silent.
 //!
 //! A loop that waits for a store names nobody, so any member may be the one that it needs. But a program that gets on with its
-//! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of two kinds:
+//! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of three kinds:
 //!
 //! - looks that find nothing new: `MPI_Win_sync`, or fetches whose results this rank has had before;
-//! - flushes and unlocks with no access between them, which can only be there to order the program's own loads.
+//! - flushes and unlocks with no access between them, which can only be there to order the program's own loads;
+//! - a far longer one of any fetches, since a loop that waits may see values that it or a third rank keeps changing.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,6 +22,8 @@ const TURN: Duration = Duration::from_millis(100);
 const FEWEST_TURNS: usize = 3;
 /// How many results are remembered. A loop that goes through more passes for work.
 const RESULTS: usize = 1 << 14;
+/// How long fetches of new values pass for work.
+const LONGEST_FETCHING: Duration = Duration::from_secs(15);
 
 /// What the program has done with a window.
 #[derive(Clone, Copy)]
@@ -43,6 +46,7 @@ pub(super) struct Polling {
     results: FxHashSet<u64>,
     without_news: Streak,
     without_access: Streak,
+    fetching: Streak,
 }
 
 #[derive(Default)]
@@ -57,27 +61,30 @@ impl Streak {
         *self = Self { since: now, last_turn_at: now, turns: 1 };
     }
 
-    /// Returns whether the streak is now too long.
-    fn extend(&mut self, now: Duration) -> bool {
+    /// Returns whether the streak has now reached `limit`.
+    fn extend(&mut self, now: Duration, limit: Duration) -> bool {
         if self.turns == 0 {
             self.restart(now);
         } else if now >= self.last_turn_at + TURN {
             (self.last_turn_at, self.turns) = (now, self.turns + 1);
         }
-        self.turns >= FEWEST_TURNS && now >= self.since + WINDOW_HEARTBEAT_WAIT
+        self.turns >= FEWEST_TURNS && now >= self.since + limit
     }
 }
 
 impl Polling {
     /// Returns whether the program is waiting.
     fn note(&mut self, what: WindowUse, now: Duration) -> bool {
+        if matches!(what, WindowUse::Fetch(_)) && self.fetching.extend(now, LONGEST_FETCHING) {
+            return true;
+        }
         match what {
-            WindowUse::Sync => return self.without_news.extend(now),
-            WindowUse::Completion => return self.without_access.extend(now),
+            WindowUse::Sync => return self.without_news.extend(now, WINDOW_HEARTBEAT_WAIT),
+            WindowUse::Completion => return self.without_access.extend(now, WINDOW_HEARTBEAT_WAIT),
             WindowUse::Store => {}
             WindowUse::Fetch(result) if !self.is_news(result) => {
                 self.without_access.restart(now);
-                return self.without_news.extend(now);
+                return self.without_news.extend(now, WINDOW_HEARTBEAT_WAIT);
             }
             WindowUse::Fetch(_) | WindowUse::Exposure => self.without_news.restart(now),
         }
@@ -147,13 +154,25 @@ mod tests {
     }
 
     #[test]
-    fn loops_that_only_store_or_that_fetch_news_are_not() {
+    fn loops_that_fetch_news_pass_for_work_only_for_a_time() {
+        for period_ms in [1, 1000, 5000] {
+            let calls = |ms| vec![Sync, Fetch(u64::MAX), Fetch(ms), Completion, Sync];
+            assert_eq!(verdict(period_ms, calls), Some(15_000));
+        }
+    }
+
+    #[test]
+    #[should_panic = "the error is late"]
+    fn a_spin_lock_by_fetch_and_add_fails_within_ten_seconds() {
+        let ms = verdict(1, |ms| vec![Fetch(ms), Completion]).expect("it does not hang");
+        let delay = crate::limits::SILENCE + Duration::from_millis(ms);
+        assert!(delay <= Duration::from_secs(10), "the error is late");
+    }
+
+    #[test]
+    fn loops_that_only_store_or_expose_are_not_waiting() {
         for period_ms in [1, 1000, 5000] {
             assert_eq!(verdict(period_ms, |_| vec![Completion, Store, Completion, Completion]), None);
-            assert_eq!(
-                verdict(period_ms, |ms| vec![Sync, Fetch(u64::MAX), Fetch(ms), Completion, Sync]),
-                None
-            );
             assert_eq!(verdict(period_ms, |_| vec![Exposure, Sync]), None);
         }
     }

@@ -28,7 +28,8 @@ impl<F: Fabric> Comm<F> {
         if frame == RmaFrame::Freeing {
             return self.hear_of_freeing(worker, from);
         }
-        if self.window.as_ref().is_some_and(|window| window.is_withdrawn) {
+        // An empty batch touches no memory. One follows the signal that ends an exposure epoch, after which a program may exit.
+        if bytes > 0 && self.window.as_ref().is_some_and(|window| window.is_withdrawn) {
             return self.close(worker, self.peer_table.blame(self.peer_table.rank, Cause::Exited));
         }
         // If the window has been freed, the origin learns of that when it asks why it is kept waiting.

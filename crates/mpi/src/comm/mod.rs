@@ -316,7 +316,7 @@ pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
     }
     fill(parent, Action::Duplicate, copy, mode)?;
     // mpi4py keeps a duplicate for its reductions inside an attribute of the parent, where no program could revoke it.
-    if attribute::has_value(comm, crate::address::Address::of(copy.as_ptr()))?
+    if attribute::has_value_of_mpi4py(comm, crate::address::Address::of(copy.as_ptr()))?
         && let Some(hidden) = get_even_unfinished(copy.get())?.raw.get()
     {
         hidden.revoke_with(parent);

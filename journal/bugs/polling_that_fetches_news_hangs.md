@@ -1,0 +1,14 @@
+# A loop that polled for a lost node hung if what it fetched kept changing
+
+Found by a model that wrote none of the code, testing the fixes to windows and revocation.
+
+**How it showed.** A spin lock by fetch-and-add, whose holder was paused for good, never gave an error.
+
+**Cause.** [Each new value passed for work](idle_members_pause_ends_a_window_job.md), without a limit.
+
+**Fix.** A window fails once a rank has been fetching for 15 s beside a member that is known to be silent.
+The error is late, which stays open. Such a lock makes the same calls as a counter of tasks, so an error within 10 s would end those jobs at every pause of that length.
+
+**Test.** `loops_that_fetch_news_pass_for_work_only_for_a_time`, in `crates/engine/src/rma/polling.rs`. It replaces an assertion that demanded the hang. `a_spin_lock_by_fetch_and_add_fails_within_ten_seconds` is expected to fail.
+
+**Cost.** A pause of over about 23 s fails a window from which others keep fetching, even if none needs the paused rank.
