@@ -432,6 +432,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pointer to an inherited component gave a wrong sum](bugs/pointer-to-an-inherited-part-sends-wrong-data.md)
 - [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
 - [A rank that polled a window never heard of a silent member](bugs/polling_a_window_never_hears_of_a_silent_rank.md)
+- [A loop that polled for a lost node hung if what it fetched kept changing](bugs/polling_that_fetches_news_hangs.md)
 - [`--map-by ppr:N:node --bind-to core` bound nothing](bugs/ppr-node-left-ranks-unbound.md)
 - [A fault inside a `print` hung the loop](bugs/print-of-a-global-sum-hangs-the-loop.md)
 - [Printing a write's error let lost output end in status 0](bugs/printed-file-error.md)
@@ -496,6 +497,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
+- [Revoking a communicator also revoked a C library's duplicate](bugs/revoke_reaches_a_librarys_own_duplicate.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
 - [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
@@ -649,6 +651,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
 - [`MPI_Win_test` can say no just after a barrier](bugs/win-test-after-a-barrier.md)
+- [`MPI_Win_complete` failed a target that had ended its epoch and was exiting](bugs/win_complete_fails_a_target_that_exits.md)
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
 - [A window failed for an outage that was over](bugs/window-fails-for-an-outage-that-is-over.md)
 - [`MPI_Finalize` sent the program a SIGCHLD](bugs/witness-caused-a-sigchld.md)
