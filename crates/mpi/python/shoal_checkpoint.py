@@ -78,7 +78,7 @@ def _owner(array: Any, view: MPI.buffer) -> Any:
 
 
 def _is_dropped(name: str) -> bool:
-    """Whether only this module refers to the array's owner. Each count is compared with that of an object which is held in the same way."""
+    """Whether only this module refers to the array's owner. The counts are compared with those of unshared objects."""
     unshared: dict[str, Any] = {"owner": object(), "view": memoryview(bytearray())}
     if isinstance(_owners[name], memoryview):
         return sys.getrefcount(_owners[name].obj) == sys.getrefcount(unshared["view"].obj)
