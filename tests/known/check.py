@@ -25,7 +25,7 @@ OUTCOMES = {1: "fails, as expected", 0: "passes"}
 
 def run(name: str) -> int:
     limit_s = LARGE_LIMIT_S if name in LARGE else SMALL_LIMIT_S
-    command = ["timeout", "-k", "10", str(limit_s), HERE / name / "run", ROOT / "build/prefix", ROOT]
+    command: list[str | Path] = ["timeout", "-k", "10", str(limit_s), HERE / name / "run", ROOT / "build/prefix", ROOT]
     # A file and not a pipe, which a process that is left behind would keep open.
     with open(ROOT / "build" / f"known-{name}.log", "w+", errors="replace") as log:
         status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
