@@ -22,6 +22,8 @@ mod records;
 #[path = "../../crates/shoal/src/init/sample.rs"]
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod sample;
+#[path = "../../crates/shoal/src/init/scripts.rs"]
+mod scripts;
 #[path = "../../crates/shoal/src/init/transport.rs"]
 #[expect(dead_code, reason = "only the choice is made from records")]
 mod transport;
