@@ -70,3 +70,10 @@ and the case of `mpirun`'s deadlock got its checks of the status and the output 
 
 Two tests of test_faults.py cut a link between processes that have no descriptor left, and demanded no error while the sender computes. Such processes cannot take a detour, and links are tested again while a
 call waits. So those two are now expected to fail, and their forms of 831c106, which demand the error in 10 s, are back. Nobody else has checked that.
+
+## Staging that a slow machine broke
+
+| Test | What went wrong | Change |
+|---|---|---|
+| `the_forecast_survives_a_crash_before_its_first_checkpoint` | On a slow machine its crash at 100 ms preceded the first pass. The forecast was exact, but the model had no cause to print "stepping again" | That crash stays, in a test that takes the library's line as the evidence of a recovery. A second crash, inside the first pass, must give "stepping again from step 0" |
+| The audit's `DoctoredRecords` | The job had made no allreduce before its crash at 1 s, so there was none to doctor | A record that lacks a call must still pass the checker. Then one with a later crash is made |

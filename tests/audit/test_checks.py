@@ -15,6 +15,11 @@ from history import Call, Fault, Group, History
 from scenarios import TRADES, Scenario
 
 VICTIM = 4
+DOCTORED_CALLS = [(("side", 0), "allreduce"), *((0, name) for name in ("allreduce", "alltoall", "broadcast", "receive"))]
+
+
+def successes(group: Group, name: str, process: int = 1) -> list[Call]:
+    return [call for call in group.named(name) if call.process == process and call.succeeded]
 
 
 class Doctored(unittest.TestCase):
@@ -40,7 +45,14 @@ class Doctored(unittest.TestCase):
 class DoctoredRecords(Doctored):
     @classmethod
     def setUpClass(cls):
-        cls.run_job([f"kill:rank={VICTIM}@1s"], until_ms=1200)
+        # The tests need a call of each kind from before the crash, which on crowded cores takes over a second.
+        for crash_ms in 1000, 4000, 16000:
+            cls.run_job([f"kill:rank={VICTIM}@{crash_ms}ms"], until_ms=crash_ms + 200)
+            history = pickle.loads(cls.genuine)
+            if all(successes(history.groups.get(group, Group(group)), name) for group, name in DOCTORED_CALLS):
+                return
+            assert not checks.violations(history), checks.violations(history)
+        raise AssertionError(f"the job did not make all of {DOCTORED_CALLS} before its crash")
 
     def setUp(self):
         super().setUp()
@@ -48,7 +60,7 @@ class DoctoredRecords(Doctored):
         self.error = checks.first_errors(self.old)[0]
 
     def call(self, name, process=1, group=None):
-        return next(call for call in (group or self.old).named(name) if call.process == process and call.succeeded)
+        return successes(group or self.old, name, process)[0]
 
     def test_the_genuine_record_passes(self):
         self.assertEqual(checks.violations(self.history), {})

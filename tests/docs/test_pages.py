@@ -24,6 +24,9 @@ COVERED_ELSEWHERE = {
     "pip install --force-reinstall --no-cache-dir --no-binary mpi4py mpi4py": ("Makefile", "package-tests"),
 }
 
+# These show known issues that take hundreds of nodes, and have no mark for that.
+TRIALS_AT_FULL_SIZE = "tests/scale/ten_seconds.py", "tests/fleet/README.md"
+
 
 def free_port():
     with socket.create_server(("127.0.0.1", 0)) as server:
@@ -163,6 +166,20 @@ class Text(unittest.TestCase):
         listing = (ROOT / "README.md").read_text()
         cases = [f"tests/known/{script.parent.name}" for script in ROOT.glob("tests/known/*/run")]
         self.assertEqual([case for case in cases if case not in listing], [])
+
+    def test_every_known_issue_links_a_test_that_is_expected_to_fail(self) -> None:
+        def is_expected_to_fail(link: str) -> bool:
+            test = ROOT / link
+            if test.is_dir():
+                return test.parent == ROOT / "tests/known" and (test / "run").exists()
+            return link in TRIALS_AT_FULL_SIZE or bool(re.search("should_panic|expectedFailure", test.read_text()))
+
+        listing = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+        issues = [line for line in listing.splitlines() if line.startswith("- ")]
+        self.assertTrue(issues)
+        for issue in issues:
+            with self.subTest(issue=issue):
+                self.assertTrue(any(map(is_expected_to_fail, re.findall(r"\]\(((?:tests|crates)/[^)#]*)", issue))))
 
     def test_every_relative_link_resolves(self):
         folders = "bench", "docs", "examples", "journal", "tests"

@@ -96,6 +96,10 @@ class Verbs(unittest.TestCase):
         self.assertLessEqual(64 * numbers("VmPin:", output)[0], 256 << 10)
         self.assertLessEqual(max(numbers("RssAnon:", output)), 8 << 10)
 
+    @unittest.expectedFailure
+    def test_a_rank_stays_within_its_budget_of_private_memory(self) -> None:
+        self.assertLessEqual(max(numbers("RssAnon:", run("job memory 1 1 memory")["memory"]), default=0), 4096)
+
     def test_too_low_a_limit_on_locked_memory_means_tcp_and_one_line(self) -> None:
         enough, low = (f"WRAPPER='setpriv --bounding-set -ipc_lock prlimit --memlock={size}'" for size in (8 << 20, 64 << 10))
         outputs = run(f"{enough} job enough 1 1 main_job; [ $GUEST = 0 ] || {low}; job low 3 2 main_job")

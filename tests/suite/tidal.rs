@@ -1,6 +1,6 @@
 //! The tidal model, which checks its own water budget and transposes.
 
-use shoal_tests::{Job, Program};
+use shoal_tests::{Job, Program, Run};
 
 fn tidal(arguments: &str) -> Job {
     Program::build("examples/tidal").job(&format!("--steps 600 --transpose-every 150 {arguments}"))
@@ -60,17 +60,34 @@ fn checkpoints_change_nothing_and_are_cleared_away() {
 
 /// The paced run lasts at least three seconds, so faults before then fall inside it.
 #[track_caller]
-fn survives(faults: &str) {
+fn exact_forecast(faults: &str, steps_between_checkpoints: u32) -> Run {
     let directory = tempfile::tempdir().unwrap();
-    let saving = format!("--pace 200 --checkpoints {} --checkpoint-every 70", directory.path().display());
+    let saving = format!(
+        "--pace 200 --checkpoints {} --checkpoint-every {steps_between_checkpoints}",
+        directory.path().display()
+    );
     let run = tidal(&saving).layout("4x2").options("--spares 4").options(faults).run();
-    assert!(run.stdout.contains("stepping again"), "{run}");
     assert_eq!(run.value("digest"), digest(tidal("").layout("4x2")), "{run}");
+    run
+}
+
+#[track_caller]
+fn survives(faults: &str) {
+    let run = exact_forecast(faults, 70);
+    assert!(run.stdout.contains("stepping again"), "{run}");
+}
+
+/// The crash may precede the first pass, so only the library can say that it has recovered.
+#[test]
+fn the_forecast_survives_a_crash_as_it_begins() {
+    let run = exact_forecast("--fault kill:rank=5@100ms", 70);
+    assert!(run.stderr.contains("shoal: going on from") && run.stderr.contains("rank 5"), "{run}");
 }
 
 #[test]
 fn the_forecast_survives_a_crash_before_its_first_checkpoint() {
-    survives("--fault kill:rank=5@100ms");
+    let run = exact_forecast("--fault kill:rank=5@1s", 590);
+    assert!(run.stdout.contains("stepping again from step 0\n"), "{run}");
 }
 
 #[test]

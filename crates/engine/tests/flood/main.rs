@@ -156,6 +156,17 @@ fn it_does_so_among_196_608_ranks_at_full_size() {
     send_all_kinds(Flood::among(1024 * 192, 192));
 }
 
+#[test]
+#[ignore = "takes 5 GB"]
+#[should_panic(expected = "over the budget")]
+fn it_does_so_though_all_their_tags_differ_at_full_size() {
+    let mut flood = Flood::among(1024 * 192, 192);
+    for sender in 1..flood.engines.len() {
+        flood.send_from(sender, &[sender as Tag], 8);
+    }
+    assert!(flood.most_bytes < 2 * HELD_BYTES, "{} KiB is over the budget", flood.most_bytes >> 10);
+}
+
 /// The second message to each needs the credit that came back for the first, and the next number.
 #[test]
 fn a_rank_that_sends_to_all_others_stays_small_too() {
