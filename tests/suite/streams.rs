@@ -42,6 +42,22 @@ fn a_commit_fails_if_it_cannot_write_out_a_unit() {
 }
 
 #[test]
+fn a_commit_writes_out_a_stream_that_leads_to_a_pipe() {
+    recovers_with_whole_series(&Program::test("hidden_series"), "");
+}
+
+#[test]
+fn a_commit_writes_out_each_unit_of_a_library_that_was_loaded_locally() {
+    let library = Program::fortran("libhidden_series.so", "-shared -fPIC tests/programs/hidden_series.f90");
+    for routine in ["one_unit", "numbered_units", "new_units"] {
+        recovers_with_whole_series(
+            &Program::test("hidden_series"),
+            &format!("{} {routine}", library.path().display()),
+        );
+    }
+}
+
+#[test]
 fn a_commit_writes_out_a_reopened_standard_output() {
     recovers_with_whole_series(&in_c(), "reopened_stdout");
 }

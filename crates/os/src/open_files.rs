@@ -11,7 +11,7 @@ use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
 use rustix::io::Errno;
 
 use crate::descriptor::above_standard;
-use crate::exit::with_streams_of;
+use crate::exit::{descriptors_with_output, with_streams_of};
 use crate::fortran_units::Units;
 
 unsafe extern "C" {
@@ -91,7 +91,7 @@ pub(crate) fn check(status: c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Writes out what C's streams and Fortran's units hold for regular files, and syncs every such file that is open for writing.
+/// Writes out what C's streams and Fortran's units hold, and syncs every regular file that is open for writing.
 /// Those in a folder with the name `spared` are left alone. An error names the file.
 pub fn sync_all(spared: &OsStr) -> io::Result<()> {
     // The files whose names the last call has seen to.
@@ -103,9 +103,8 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
         let handle = ManuallyDrop::new(unsafe { fs::File::from_raw_fd(file.descriptor) });
         let name = (file.inode, file.path.clone());
         with_streams_of(file.descriptor, |stream, is_writing| {
-            // SAFETY: the stream is lent.
-            check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })?;
-            // SAFETY: the same. glibc drops a buffer that it could not write, so the flush says nothing of that.
+            write_out(stream, is_writing)?;
+            // SAFETY: the stream is lent. glibc drops a buffer that it could not write, so the flush says nothing of that.
             if unsafe { libc::ferror(stream) } != 0 {
                 return Err(io::Error::other(
                     "its stream has had an error; call clearerr once that is handled",
@@ -113,13 +112,22 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
             }
             Ok(())
         })
-        .and_then(|()| units.map_or(Ok(()), |units| units.flush(&file)))
+        .and_then(|()| units.as_ref().map_or(Ok(()), |units| units.flush(&file)))
         .and_then(|()| unless_pointless(handle.sync_data()))
         .and_then(|()| if named_before.contains(&name) { Ok(()) } else { sync_name(&file) })
         .map_err(|cause| cannot_write(&file.path, cause))?;
         named.push(name);
     }
-    Ok(())
+    // What is left goes to pipes and the like, for which Fortran keeps nothing back.
+    descriptors_with_output().into_iter().try_for_each(|descriptor| {
+        with_streams_of(descriptor, write_out)
+            .map_err(|cause| cannot_write(format!("descriptor {descriptor}").as_ref(), cause))
+    })
+}
+
+fn write_out(stream: *mut libc::FILE, is_writing: bool) -> io::Result<()> {
+    // SAFETY: `with_streams_of` has lent the stream.
+    check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
 }
 
 /// Keeps what any language has buffered from reaching the regular files that are open now: each further use of them fails.

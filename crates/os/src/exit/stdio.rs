@@ -124,6 +124,20 @@ pub(super) fn save(in_use: Descriptors) {
     }
 }
 
+/// Those for which a stream holds unwritten text. It is for a process that goes on.
+pub(crate) fn descriptors_with_output() -> Vec<c_int> {
+    // SAFETY: the list is locked meanwhile, so no stream is freed.
+    unsafe {
+        _IO_list_lock();
+        let all = streams()
+            .filter(|&it| (*it).descriptor >= 0 && __fpending(it) > 0)
+            .map(|it| (*it).descriptor)
+            .collect();
+        _IO_list_unlock();
+        all
+    }
+}
+
 /// Lends `act` each stream of a descriptor, and says whether that is writing. It is for a process that goes on.
 /// It waits for a stream that another thread is using, and may then lend one twice.
 pub(crate) fn with_streams_of(
