@@ -13,4 +13,13 @@ Standard output and error only lose C's buffer.
 
 **Cost.** Such a rank loses what it has buffered since its last commit, even in a log of its own. So does one that has lost the majority, since it cannot know whether others go on.
 
-**Not covered.** A rank that writes before it knows: it wakes in its own code, or with the SIGTERM that ends a failing job. Nor is the Rust interface's loop covered.
+**A second way in.** CI found it, when the second of those tests failed on a loaded machine. With 40 jobs and 30 busy loops on one core, 8 jobs wrote five lines twice.
+The woken rank first read the old news of its own silence. Its call returned that, and it closed its stream before it heard that it was left out.
+
+**Second fix.** The files no longer depend on which error a call returns. Whichever thread learns of the exclusion gives them up, so that also happens while the program computes, and in Rust's loop.
+For 5 s after a pause of 6 s or more, a fault in a pass is returned only once the rank knows whether it is a member.
+
+**Its tests.** `a_rank_that_wakes_to_an_older_error_writes_no_buffer` and `a_rank_that_was_left_out_loses_its_files_while_it_computes`, whose jobs were seen to fail without it, and `a_rank_in_rust_that_was_left_out_writes_no_buffer`.
+
+**Still open.** [A rank that writes before it can know](../../tests/known/woken_rank_flushes_before_it_knows). A pause may fall just before the program's own `write`, and no code of the library's then runs in between.
+A rank that is still cut off cannot tell that from an outage, after which it needs its files.

@@ -6,6 +6,9 @@
  *   reopened_stdout  it crashes, and its stream is `stdout`
  *   pause            it stops until its replacement has reached step 35
  *   pause_and_close  the same, and it asks for error codes and closes its stream at the first
+ *   revoke_pause_and_close  the same, and that error is from before the pause
+ *   pause_and_flush  it stops likewise, and then computes for a while and flushes, with no call of MPI
+ *   pause_and_flush_at_once  the same without the while, which is a known issue
  */
 #include <errno.h>
 #include <linux/filter.h>
@@ -47,11 +50,18 @@ static void lose_buffer(FILE *file) {
     dup2(kept, fileno(file));
 }
 
-static void fall_asleep(void) {
+static void fall_asleep(const char *fate, FILE *file) {
+    if (strstr(fate, "revoke"))
+        MPIX_Comm_revoke(MPI_COMM_WORLD);
     FILE *note = fopen("sleeper", "w");
     fprintf(note, "%d\n", getpid());
     fclose(note);
     raise(SIGSTOP);
+    if (strstr(fate, "flush")) {
+        for (int left_ms = strstr(fate, "at_once") ? 0 : 20000; left_ms > 0 && write(fileno(file), "", 0) == 0; left_ms -= 10)
+            usleep(10000);
+        require(fflush(file) == 0);
+    }
 }
 
 static void see_sleeper_out(void) {
@@ -89,7 +99,7 @@ static int model(void *fate) {
             else if (strstr(fate, "lost_write"))
                 lose_buffer(file);
             else if (strstr(fate, "pause"))
-                fall_asleep();
+                fall_asleep(fate, file);
             else
                 raise(SIGKILL);
         }

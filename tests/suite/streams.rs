@@ -57,6 +57,21 @@ fn a_rank_that_was_left_out_writes_no_buffer_as_it_closes_its_stream() {
 }
 
 #[test]
+fn a_rank_that_wakes_to_an_older_error_writes_no_buffer() {
+    recovers_with_whole_series(&in_c(), "revoke_pause_and_close");
+}
+
+#[test]
+fn a_rank_that_was_left_out_loses_its_files_while_it_computes() {
+    recovers_with_whole_series(&in_c(), "pause_and_flush");
+}
+
+#[test]
+fn a_rank_in_rust_that_was_left_out_writes_no_buffer() {
+    recovers_with_whole_series(&Program::at(env!("CARGO_BIN_EXE_rust-series")), "");
+}
+
+#[test]
 fn a_recovery_gives_a_standard_unit_its_stream_back() {
     let linked_in =
         Program::fortran("static_unit_series", "-static-libgfortran tests/programs/unit_series.f90");

@@ -43,7 +43,7 @@ pub fn check_no_earlier_loop() -> Result {
 /// A second loop is refused.
 pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
-    mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+    pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
@@ -53,7 +53,17 @@ pub fn run_resilient<'job, T>(
             "the program communicated before the resilient loop, which a spare could not do; move that inside"
         );
     }
-    let mut checkpoints = Checkpoints::new(world)?;
+    let checkpoints = Checkpoints::new(world.clone())?;
+    let spared = checkpoints.folder_name();
+    // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.
+    let give_up_files = move || drop(shoal_os::open_files::disconnect_all(&spared));
+    world.watching_for_exclusion(give_up_files, || run_passes(checkpoints, pass))
+}
+
+fn run_passes<'job, T>(
+    mut checkpoints: Checkpoints<'job>,
+    mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+) -> Result<T> {
     let (mut last_fault, mut futile_passes) = (None, 0);
     // When a rebuild was first refused for a broken link, since the last checkpoint.
     let mut broken_since = None;

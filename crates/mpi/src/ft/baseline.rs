@@ -1,8 +1,7 @@
 //! What the process had when it entered the resilient loop. A survivor goes back to that, and so begins each pass as a spare does.
 
-use std::ffi::{OsStr, OsString, c_int};
+use std::ffi::{OsStr, c_int};
 
-use shoal::FailureKind;
 use shoal::raw::{self, Action};
 use shoal_os::bookmarks::{Bookmarks, Parked};
 use shoal_os::fortran_units::{Connection, Units};
@@ -26,8 +25,6 @@ pub struct Baseline {
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
-    /// The name of the loop's own folder, once a pass has begun.
-    spared: Option<OsString>,
 }
 
 fn of_system(cause: std::io::Error) -> Error {
@@ -60,7 +57,6 @@ impl Baseline {
             bookmarks: Bookmarks::take().map_err(of_system)?,
             parked: Vec::new(),
             closed_units: Vec::new(),
-            spared: None,
         })
     }
 
@@ -71,21 +67,11 @@ impl Baseline {
         comm::replace_world(None);
     }
 
-    /// If `error` says that this rank was left out, its files may be another's by now, and an exit must not write its buffers there.
-    pub fn give_up_files_if_left_out(&self, error: &Error) {
-        let kind = error.failure().map(|failure| failure.kind);
-        if let (Some(FailureKind::Evicted | FailureKind::NoMajority), Some(spared)) = (kind, &self.spared) {
-            // The program gets an error either way.
-            let _ = open_files::disconnect_all(spared);
-        }
-    }
-
     /// Undoes what any failed pass has left, and makes `world` the program's. It returns once all ranks have, so that no
     /// old write lands among the new. Files in a folder with the name `spared` are the loop's own.
     ///
     /// No callback of the program's is run, since its state may have been on the stack.
     pub fn begin_pass(&mut self, world: raw::Comm, is_first: bool, spared: &OsStr) -> Result {
-        self.spared = Some(spared.to_owned());
         io::rollback::finish_calls();
         request::free_all_but(&self.requests);
         rma::WINDOWS.remove_all_but(&self.windows);

@@ -121,7 +121,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             }
         });
     MAY_RECOVER.store(false, Ordering::Relaxed);
-    result.map_err(Error::from).inspect_err(|error| baseline.give_up_files_if_left_out(error))
+    result.map_err(Error::from)
 }
 
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
@@ -155,11 +155,10 @@ pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
         let mut pass = lock(&PASS);
         let pass = pass.as_mut()?;
         pass.fault.get_or_insert_with(|| fault.clone());
-        pass.older.give_up_files_if_left_out(error);
         pass.older.requests.clone()
     };
     let job = init::get().ok()?;
-    job.revoke_all();
+    job.give_up_pass();
     let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region(true))?;
     // Their buffers may be on the stack that is about to be left.
     if is_unasked {

@@ -84,6 +84,18 @@ impl<'job> Communicator<'job> {
         self.raw.revoke_all_on(is_fault);
     }
 
+    /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
+    pub fn watching_for_exclusion<T>(
+        &self,
+        work: impl FnOnce() + Send + 'static,
+        body: impl FnOnce() -> T,
+    ) -> T {
+        self.job.on_exclusion(Some(Box::new(work)));
+        let result = body();
+        self.job.on_exclusion(None);
+        result
+    }
+
     /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.
     pub fn has_timeouts(&self) -> bool {
         self.raw.has_timeouts()

@@ -167,6 +167,9 @@ pub const LEASE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// How long a process can keep the lease after its last word from the others: the 3 seconds until its agent doubts, a tick, and a [`MEMBERSHIP_TERM`].
 pub const LONGEST_LEASE: Duration = Duration::from_millis(3500);
 
+/// For how long after a pause a fault in the resilient loop waits for the membership to be confirmed: long enough for a crowded node to answer.
+pub const CONFIRM_AFTER_PAUSE_TIME: Duration = Duration::from_secs(5);
+
 /// How long an abort waits for its membership to be confirmed: long enough for a crowded node to answer.
 pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
 

@@ -12,9 +12,9 @@ use shoal_engine::{CommId, Error, Membership, Process, Sources};
 use super::alarm::timespec;
 use super::ending::{self, Origin};
 use super::limits::{
-    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, CONFIRM_MEMBERS_TIME,
-    DOUBT_TERM, LEASE_TIMEOUT, LONGEST_LEASE, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME,
-    SERVICE_PASSES,
+    CONFIRM_AFTER_PAUSE_TIME, CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME,
+    CONFIRM_MEMBERS_TIME, DOUBT_TERM, LEASE_TIMEOUT, LONGEST_LEASE, LOOK_INTERVAL, MEMBERSHIP_TERM,
+    RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
 };
 use super::state::State;
 use super::{EngineGuard, Runtime, take};
@@ -91,6 +91,12 @@ impl State {
         }
     }
 
+    pub(super) fn act_if_excluded(&mut self) {
+        if let Some(work) = self.on_exclusion.take_if(|_| self.engine.is_excluded()) {
+            work();
+        }
+    }
+
     pub(super) fn await_standing(&mut self, timeout: Duration) -> Standing {
         self.engine.stop_waiting_for_quorum();
         Standing { membership: self.await_membership(timeout), is_evicted: self.engine.is_evicted() }
@@ -117,6 +123,26 @@ impl State {
 }
 
 impl Runtime {
+    /// Has `work` done once this process knows that it is out of the job, even while the program computes. It replaces the work
+    /// before, which is first done if it is due. It runs under the engine's lock.
+    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn FnOnce() + Send>>) {
+        let mut state = self.lock.enter();
+        state.act_if_excluded();
+        state.on_exclusion = work;
+        State::leave(state);
+    }
+
+    /// Does that work if it is due. What a process first hears after a pause is old, so one that has just woken waits to be sure.
+    pub(crate) fn catch_up_on_exclusion(&self) {
+        let mut state = self.lock.enter();
+        let awake = state.engine.fabric().heartbeat().time_since_long_pause();
+        if let Some(timeout) = awake.and_then(|awake| CONFIRM_AFTER_PAUSE_TIME.checked_sub(awake)) {
+            state.await_membership(timeout);
+        }
+        state.act_if_excluded();
+        State::leave(state);
+    }
+
     /// See [`Comm::await_lease`](crate::raw::Comm::await_lease). Other threads may use the engine meanwhile.
     pub(crate) fn await_lease(&self, comm: CommId, call: &str) -> Result<(), Error> {
         let (mut waited, mut looked_at) = (Duration::ZERO, None);

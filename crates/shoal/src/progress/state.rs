@@ -47,6 +47,8 @@ pub struct State {
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
     pub next_doubtful_wait: Timespec,
+    /// See [`Runtime::on_exclusion`](super::Runtime::on_exclusion).
+    pub(super) on_exclusion: Option<Box<dyn FnOnce() + Send>>,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
@@ -77,6 +79,7 @@ impl State {
             copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
+            on_exclusion: None,
             is_dozing: true,
             passes: 0,
             short_calls: ShortCalls::default(),

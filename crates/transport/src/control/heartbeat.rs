@@ -5,17 +5,18 @@
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
 use super::block::{HolderBuffers, MessageQueue};
 use super::driver::{Driver, next_beat};
-use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
+use super::limits::{HEAP_BYTES, LONG_PAUSE, STACK_BYTES, TIME_SLICE};
 use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
 
 /// What the thread and its handle share.
@@ -23,8 +24,30 @@ struct Shared {
     control: Arc<NodeControl>,
     local: usize,
     is_stopping: AtomicBool,
+    pauses: Pauses,
     /// Rung when the view has changed, or a control message has come.
     view_event_fd: Arc<EventFd>,
+}
+
+/// When the process last ran, and when it last woke from a [`LONG_PAUSE`]. Both are on the node's clock, and 0 stands for never.
+#[derive(Default)]
+struct Pauses {
+    ran_at_ns: AtomicU64,
+    woke_at_ns: AtomicU64,
+}
+
+impl Pauses {
+    /// The caller may be the first thread to run after the pause.
+    fn woke_at(&self, now: Duration) -> Option<Duration> {
+        let [ran_at, woke_at] = [&self.ran_at_ns, &self.woke_at_ns]
+            .map(|time| Some(Duration::from_nanos(time.load(SeqCst))).filter(|time| !time.is_zero()));
+        if now.saturating_sub(ran_at?) >= LONG_PAUSE { Some(now) } else { woke_at }
+    }
+
+    fn note_beat(&self, now: Duration) {
+        self.woke_at_ns.store(self.woke_at(now).unwrap_or_default().as_nanos() as u64, SeqCst);
+        self.ran_at_ns.store(now.as_nanos() as u64, SeqCst);
+    }
 }
 
 /// This process's beats, its report and its copy of the view. Dropping it tells the node that the process has ended.
@@ -39,7 +62,13 @@ impl HeartbeatThread {
     /// The heartbeat thread of the node's process number `local`. It does not beat yet.
     pub fn new(control: NodeControl, local: usize) -> io::Result<Self> {
         let (control, view_event_fd) = (Arc::new(control), Arc::new(EventFd::new()?));
-        let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_event_fd });
+        let shared = Arc::new(Shared {
+            control,
+            local,
+            is_stopping: AtomicBool::new(false),
+            pauses: Pauses::default(),
+            view_event_fd,
+        });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
     }
 
@@ -81,6 +110,12 @@ impl HeartbeatThread {
             return None;
         }
         block.new_view(&mut self.view_seen).expect("a view has room")
+    }
+
+    /// How long ago this process woke from a pause in which the job could have left it out.
+    pub fn time_since_long_pause(&self) -> Option<Duration> {
+        let now = self.shared.control.files.block.now();
+        Some(now.saturating_sub(self.shared.pauses.woke_at(now)?))
     }
 
     /// The job's directory.
@@ -150,7 +185,9 @@ impl Shared {
     fn beat(&self, buffers: &mut HolderBuffers, handler: &mut MessageHandler) -> io::Result<()> {
         let (block, mut rung) = (&self.control.files.block, [0; 2]);
         let mut heartbeat = || {
-            block.beat(self.local, block.now());
+            let now = block.now();
+            block.beat(self.local, now);
+            self.pauses.note_beat(now);
             let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
             if std::mem::replace(&mut rung, versions) != versions {
                 self.view_event_fd.ring();
