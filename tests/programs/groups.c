@@ -163,6 +163,8 @@ static void make_and_free(int rounds) {
         MPI_Intercomm_merge(made[3], rank % 2, &made[4]);
         for (size_t each = 0; each < LENGTH(made); each++)
             MPI_Comm_free(&made[each]);
+        if (rank == 0 && round % 100 == 0)
+            fprintf(stderr, "round %d of %d\n", round, rounds);
     }
     MPI_Group_free(&world);
 }

@@ -29,6 +29,8 @@ pub struct Job {
     /// Commands that limit the launcher, and so every rank.
     wrappers: Vec<String>,
     timeout: Duration,
+    /// Whether the timeout starts again if the job has written to its standard error meanwhile.
+    reports_progress: bool,
     manner: Manner,
 }
 
@@ -49,6 +51,7 @@ impl Job {
             environment: Vec::new(),
             wrappers: Vec::new(),
             timeout: TIMEOUT,
+            reports_progress: false,
             manner: Manner::Sharing,
         }
     }
@@ -102,6 +105,12 @@ impl Job {
     /// keeps others waiting, and counts as hung only after `timeout`.
     pub fn out_of_turn(self, timeout: Duration) -> Self {
         Self { timeout, manner: Manner::OutOfTurn, ..self }
+    }
+
+    /// For a job whose work may take any time on a slow machine, and which writes lines to its standard error as it gets on.
+    /// It counts as hung once those have stopped, within the usual time.
+    pub fn reporting_progress(self) -> Self {
+        Self { timeout: TIMEOUT / 2, reports_progress: true, ..self }
     }
 
     /// Runs under `shoal run`.
@@ -234,7 +243,15 @@ impl Job {
         command.env("LAUNCHED_S", UNIX_EPOCH.elapsed().unwrap().as_secs_f64().to_string());
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let mut child = command.spawn().expect("the launcher starts");
-        let status = child.wait_timeout(self.timeout).expect("the launcher is our child");
+        let mut seen_bytes = 0;
+        let status = loop {
+            let status = child.wait_timeout(self.timeout).expect("the launcher is our child");
+            let bytes = stderr.as_file().metadata().expect("the file is open").len();
+            if status.is_some() || !self.reports_progress || bytes == seen_bytes {
+                break status;
+            }
+            seen_bytes = bytes;
+        };
         if status.is_none() {
             child.kill().and_then(|()| child.wait()).expect("the launcher is our child");
         }

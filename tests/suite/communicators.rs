@@ -67,7 +67,7 @@ fn threads_make_communicators_at_once_without_mixing_them() {
 
 #[test]
 fn a_hundred_thousand_communicators_of_every_kind_leave_memory_level() {
-    passes_on("2,1", "block", "groups", "churn");
+    Program::test("groups").job("churn").layout("2,1").reporting_progress().run().assert_passed();
 }
 
 #[test]
