@@ -43,14 +43,41 @@ static int pass(void *way) {
     return raise(SIGKILL);
 }
 
+/* Rank 0 crashes, and the others rebuild with no loop. */
+static void recover_by_hand(void) {
+    int is_replacement;
+    MPI_Comm comm = WORLD;
+    MPI_Comm_rank(WORLD, &rank);
+    MPIX_Is_replacement(&is_replacement);
+    if (rank == 0)
+        getchar();
+    if (is_replacement)
+        return;
+    if (rank == 0)
+        raise(SIGKILL);
+    /* A respawned process may have yet to join. */
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    while (MPIX_Comm_rebuild(WORLD, &comm) != MPI_SUCCESS)
+        usleep(100000);
+}
+
 int main(int argc, char **argv) {
+    if (strcmp(argv[1], "input-early") == 0)
+        getchar();
     MPI_Init(&argc, &argv);
     CHECK(signal(SIGUSR2, hear) == SIG_DFL, "MPI_Init has left a signal ignored");
     if (getenv("SIGNAL"))
         signal(SIGTERM, hear);
     if (strcmp(argv[1], "input-before") == 0)
         getchar();
-    CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
+    if (strcmp(argv[1], "input-closed") == 0) {
+        getchar();
+        fclose(stdin);
+    }
+    if (strcmp(argv[1], "input-by-hand") == 0)
+        recover_by_hand();
+    else
+        CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
     puts("finished");
     return MPI_Finalize();
 }

@@ -189,6 +189,9 @@ fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
         for (command, is_refused) in [
             ("$RELIEVED input-before < input", true),
             ("$RELIEVED input-inside < input", true),
+            ("$RELIEVED input-by-hand < input", true),
+            ("$RELIEVED input-by-hand < /dev/null", false),
+            ("$RELIEVED input-closed < input", true),
             ("$RELIEVED input-unread < input", false),
             ("$RELIEVED input-before < /dev/null", false),
             ("env KEEP_FIRST=1 $RELIEVED input-before < input", false),
@@ -199,6 +202,31 @@ fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
             let outcome = (status != Some(0), errors.contains("has read standard input"));
             assert_eq!(outcome, (is_refused, is_refused), "{spares} {command}: {errors}");
         }
+    }
+}
+
+#[test]
+fn nor_may_it_under_other_launchers() {
+    let hydra = format!("{} -disable-auto-cleanup", built("mpich/bin/mpiexec.hydra", "make hydra").display());
+    // A wrapper gives the other ranks /dev/null, as Open MPI's and Slurm's launchers do.
+    let nothing = r#"sh -c '[ $PMI_RANK = 0 ] || exec < /dev/null; exec "$@"' -"#;
+    for (wrapper, way, is_refused) in [
+        ("", "input-inside", true),
+        ("", "input-by-hand", true),
+        (nothing, "input-inside", true),
+        (nothing, "input-early", true),
+        (nothing, "input-unread", false),
+        (r#"sh -c 'exec "$@" < input' -"#, "input-inside", false),
+        (r#"sh -c 'exec "$@" < /dev/null' -"#, "input-early", false),
+    ] {
+        let (status, errors) = in_shell(&format!(
+            "echo 5 > input; SHOAL_SPARES=1 timeout 100 {hydra} -n 4 {wrapper} $RELIEVED {way} < input >&2"
+        ));
+        assert_eq!(errors.contains("has read standard input"), is_refused, "{wrapper} {way}: {errors}");
+        assert!(
+            if is_refused { status != Some(0) } else { errors.matches("finished").count() == 3 },
+            "{wrapper} {way}: {errors}"
+        );
     }
 }
 

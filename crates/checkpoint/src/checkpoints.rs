@@ -297,10 +297,7 @@ impl<'job> Checkpoints<'job> {
     /// A program that meets the end of its input at once may go on with its defaults.
     pub(crate) fn check_no_input_missed(&self) -> Result {
         if self.comm.rank() == 0 && self.comm.is_replacement() && shoal_os::missing_input::has_been_read() {
-            fail!(
-                Misuse,
-                "the spare that is now rank 0 has read standard input, which it lacks; give each process its own, as by `sh -c 'exec ./model < input'`"
-            );
+            fail!(Misuse, "{}", shoal_os::missing_input::COMPLAINT);
         }
         Ok(())
     }

@@ -4,12 +4,23 @@
 
 use std::fs::{self, File, FileTimes};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Mutex, PoisonError};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, fstat, memfd_create};
+use rustix::io::fcntl_dupfd_cloexec;
+
+use crate::descriptor::{Checked, FIRST_FREE};
+
+/// What is wrong if rank 0 [has read](has_been_read) one.
+pub const COMPLAINT: &str = "the spare that is now rank 0 has read standard input, which it lacks; give each process its own, as by `sh -c 'exec ./model < input'`";
 
 const NAME: &str = "shoal-missing-input";
-const OWN_INPUT: &str = "/proc/self/fd/0";
+/// A link to this process's standard input.
+pub const OWN_INPUT: &str = "/proc/self/fd/0";
+
+static WATCHED: Mutex<Option<Checked>> = Mutex::new(None);
 
 /// Makes one, for one process.
 pub fn create() -> io::Result<File> {
@@ -18,8 +29,21 @@ pub fn create() -> io::Result<File> {
     Ok(file)
 }
 
-/// Whether this process has one, and has tried to read it.
-pub fn has_been_read() -> bool {
+/// Whether this process has one.
+pub fn is_in_place() -> bool {
     fs::read_link(OWN_INPUT).is_ok_and(|it| it.to_string_lossy().contains(NAME))
-        && fs::metadata(OWN_INPUT).and_then(|it| it.accessed()).ok() != Some(UNIX_EPOCH)
+}
+
+/// From now on [`has_been_read`] speaks of the one that is in place, if any, even once the program has closed it.
+pub fn watch() {
+    let copy = is_in_place().then(|| fcntl_dupfd_cloexec(io::stdin(), FIRST_FREE).ok()).flatten();
+    *WATCHED.lock().unwrap_or_else(PoisonError::into_inner) = copy.map(Checked::new);
+}
+
+/// Whether this process has tried to read the one that is in place, or the one that is [watched](watch).
+pub fn has_been_read() -> bool {
+    let is_touched = |file: BorrowedFd| fstat(file).map(|it| it.st_atime) != Ok(0);
+    let watched = WATCHED.lock().unwrap_or_else(PoisonError::into_inner);
+    is_in_place() && is_touched(io::stdin().as_fd())
+        || watched.as_ref().is_some_and(|it| it.get().is_ok_and(|it| is_touched(it.as_fd())))
 }

@@ -32,6 +32,7 @@ static ON_LOAD: extern "C" fn() = {
         // A serial tool that was only built with `mpicc` is no rank.
         if exit::may_call("libmpi", &["MPI_Init", "MPI_Session_init"]) {
             shoal::init::rank_monitor::watch_from_loading();
+            shoal::init::input::watch_from_loading();
         }
         exit::buffer_stdout_by_lines();
         shoal_os::unbuffering::unbuffer_hidden_fortran();

@@ -112,6 +112,9 @@ pub fn finalize() -> Result {
             .map_err(Error::from)
             .and(flushed)
             .and_then(|()| unchecked::check())
+            .and_then(|()| {
+                job.check_no_input_missed().map_err(|text| Error::new(ERR_OTHER, format_args!("{text}")))
+            })
             .and(deleted)
             .map_err(end_if_fatal)
     })

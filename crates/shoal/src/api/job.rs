@@ -63,7 +63,10 @@ impl Job {
     /// Leaves the job in good order. It fails if a rank died or fell silent before it had finalized, or a message was lost
     /// after its send had returned, and the program has not recovered from that.
     pub fn finalize(self) -> Result<()> {
-        Ok(self.raw.finalize(|result| result)?)
+        self.raw.finalize(|result| {
+            result?;
+            self.raw.check_no_input_missed().map_err(|text| crate::Error::Argument(text.into()))
+        })
     }
 
     /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.

@@ -26,6 +26,7 @@ mod error;
 mod foreign;
 pub mod handover;
 pub(crate) mod holder;
+pub mod input;
 mod launcher;
 mod limits;
 mod modex;
@@ -60,6 +61,7 @@ pub use self::address::{check_congestion, choose_interfaces, list_addresses, usa
 use self::cores::Cores;
 pub use self::error::StartupError;
 pub use self::foreign::ForeignTask;
+use self::input::Input;
 pub use self::launcher::ENDING_VARIABLE;
 pub use self::launcher::defer_to_rank_0;
 pub use self::modex::{JobOverview, MODEX_NAME};
@@ -105,6 +107,8 @@ pub struct Joined {
     pub spares: usize,
     /// The machine's parameters, if the job was running already and has measured them.
     pub machine: Option<shoal_plan::Machine>,
+    /// What rank 0 had on its standard input, if the job was running already.
+    pub first_input: Option<Input>,
     /// The processes that run another program than the last spare.
     pub other_programs: Vec<Range<Process>>,
     /// How many working processes share a core, where they are densest.
@@ -253,6 +257,7 @@ fn join_under(
         Join::On => leader + me,
         Join::Alone => leader,
     };
+    let first_input = ticket.as_ref().map(|ticket| ticket.first_input);
     let machine =
         ticket.map(|ticket| calibration::decode(&ticket.machine).ok_or(StartupError::Damaged)).transpose()?;
     let directory = Arc::new(directory);
@@ -275,6 +280,7 @@ fn join_under(
         control,
         spares,
         machine,
+        first_input,
         other_programs,
         crowding,
         may_fetch,
@@ -286,6 +292,7 @@ fn join_under(
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
 pub fn conclude(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
     if pmi.rank() == 0 {
+        Input::publish(pmi)?;
         pmi.put(STARTED_KEY, "1")?;
     }
     pmi.fence()

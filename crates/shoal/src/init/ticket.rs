@@ -21,6 +21,7 @@ use shoal_engine::Admission;
 use shoal_pmi::Bootstrap;
 
 use super::StartupError::{self, CannotJoin};
+use super::input::Input;
 use super::limits::NEWCOMER_PORTS;
 use super::modex::{self, Writer};
 use super::program::Fingerprint;
@@ -43,6 +44,8 @@ pub struct Ticket {
     vacancies: usize,
     /// The machine's parameters, as the launcher's store has them.
     pub machine: String,
+    /// What rank 0 had on its standard input.
+    pub first_input: Input,
     records: Vec<Record>,
 }
 
@@ -52,7 +55,15 @@ impl Ticket {
         let Some(folder) = &settings.join_directory else { return Ok(()) };
         let (secret, records) = (*records::get_secret(pmi)?.0.expose(), records::collect(pmi)?);
         let Settings { spares, vacancies, .. } = *settings;
-        let ticket = Self { folder: folder.clone(), secret, spares, vacancies, machine, records };
+        let ticket = Self {
+            folder: folder.clone(),
+            secret,
+            spares,
+            vacancies,
+            machine,
+            first_input: Input::own(),
+            records,
+        };
         let write = || {
             make_private(folder)?;
             let mut file =

@@ -14,6 +14,7 @@ use crate::diagnose::crash_report::{self, Complaint};
 use crate::diagnose::profiler::Profiler;
 use crate::diagnose::recorder::CallKind;
 use crate::init::calibration;
+use crate::init::input::{self, Input};
 use crate::init::settings::Settings;
 use crate::progress::standby::stand_by;
 use crate::progress::{RealEngine, Runtime, ending};
@@ -25,6 +26,7 @@ pub struct Job {
     process: Process,
     node_name: String,
     is_replacement: bool,
+    replaces_rank_0: bool,
     program: Option<usize>,
 }
 
@@ -54,7 +56,7 @@ impl Job {
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let transport = joined.transport.description.clone();
         let is_replacement = process >= directory.size() - directory.vacancies().processes() - joined.spares;
-        let measured = joined.machine;
+        let (measured, first_input) = (joined.machine, joined.first_input);
         // A node that has joined is a launch of its own, so a request to end is meant for it.
         let key = (settings.join != init::settings::Join::On).then(|| joined.secret.owners_key());
 
@@ -78,6 +80,15 @@ impl Job {
             });
             calibrated.transpose().map_err(Error::startup)?;
         }
+        if is_replacement {
+            let settled = runtime.with_launcher(|pmi| {
+                let first = first_input.map_or_else(|| Input::of_rank_0(pmi), Ok)?;
+                input::settle_for_spare(first, pmi).map_err(init::StartupError::from)
+            });
+            settled.transpose().map_err(Error::startup)?;
+        } else {
+            input::unwatch().map_err(Error::startup)?;
+        }
         runtime.with_launcher(|pmi| pmi.end_startup()).transpose().map_err(Error::startup)?;
         if directory.size() > 1 {
             init::rank_monitor::dismiss();
@@ -98,7 +109,8 @@ impl Job {
         let comms = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
         speak_as(world.rank());
-        Ok((Self { runtime, process, node_name, is_replacement, program }, world, alone))
+        let replaces_rank_0 = is_replacement && world.rank() == 0;
+        Ok((Self { runtime, process, node_name, is_replacement, replaces_rank_0, program }, world, alone))
     }
 
     /// This process's number in the job.
@@ -124,6 +136,14 @@ impl Job {
     /// Whether this process began as a spare.
     pub fn is_replacement(&self) -> bool {
         self.is_replacement
+    }
+
+    /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.
+    pub fn check_no_input_missed(&self) -> std::result::Result<(), &'static str> {
+        if self.replaces_rank_0 && shoal_os::missing_input::has_been_read() {
+            return Err(shoal_os::missing_input::COMPLAINT);
+        }
+        Ok(())
     }
 
     /// Which ranks of the world share a node.
