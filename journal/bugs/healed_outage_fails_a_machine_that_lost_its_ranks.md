@@ -1,6 +1,6 @@
 # An outage that heals fails a recovered job, on each machine that had lost its ranks
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/healed_outage_fails_a_machine_that_lost_its_ranks) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** wrong status.
 
@@ -16,4 +16,8 @@ The record met it in 4 of its first 30 jobs, also after a cut of machine 0 alone
 **Cause:** `Survivors` in crates/cli/src/launch/machines/survivors.rs gives a link up for good after `STALL` (8 s), and `hear` never takes that back.
 Yet `Tree::outlast_outages` keeps the same links open "so that the job's status still crosses them".
 
-**Suggested fix:** Give a link up when it ends, or after `SHOAL_OUTAGE_DEADLINE`.
+**Fix:** a neighbour that has answered since the ranks were lost may be silent for `SHOAL_OUTAGE_DEADLINE` more. An abort or `--timeout` ends the wait.
+
+**Test:** `a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status` in [spares.rs](../../tests/suite/spares.rs).
+
+**Cost:** if that neighbour then loses power, the launcher waits so long before it exits with its ranks' status.

@@ -6,6 +6,7 @@ Found by a model that wrote none of the code, restoring [tests that had been eas
 
 **Cause.** A launcher gives up a stopped rank only if another has run on and ended. One that is killed while stopped shows nothing, since the whole job may be suspended.
 
-**Still open.** No fix was tried. The launcher has no connection to the job's, and needs word of the end, such as a mark in the join directory.
+**Fix.** A `shoal run` whose job has finished or was aborted leaves word of that in the join directory, with the processes that the job did without. A launcher that has only stopped ranks looks for it.
+Other launchers leave no such word.
 
-**Test.** [joined_launcher_outlasts_its_job](../../tests/known/joined_launcher_outlasts_its_job/README.md) is expected to fail.
+**Test.** `the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job` in [joining.rs](../../tests/suite/joining.rs).

@@ -1,6 +1,6 @@
 # A respawned process gives up for good if the join directory's disk is full for a moment
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/respawn_gives_up_on_a_full_disk) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** a job that could recover ends.
 
@@ -12,6 +12,8 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): `Ticket::present` in crates/shoal/src/init/ticket.rs fails if it cannot write `node-N`, after the admission. That file only leads later newcomers and the tools to this node. The launcher takes the exit for an idle spare's.
 
-**Suggested fix:** warn, go on, and write the file later. Have the launcher try again, after a pause, a respawn that failed for a cause that may pass.
+**Fix:** the process says so and goes on. A thread tries to write the file every second.
+
+**Test:** `a_respawned_process_that_cannot_leave_its_address_still_joins` in [spares.rs](../../tests/suite/spares.rs).
 
 **Last release:** has it too.

@@ -1,6 +1,6 @@
 # `--respawn` does not replace a rank that crashes behind `| tee`
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/respawn_misses_a_crash_behind_a_pipeline) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** a job that could recover waits for ten minutes and ends.
 
@@ -12,6 +12,8 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): `Session::ending` in crates/cli/src/launch/proxy/session.rs gives `Unfinalized` the wrapper's status, though `Wrapped` knows the program's. `RankTable::respawn` takes `Unfinalized(0)` for no crash.
 
-**Suggested fix:** use `hidden_failure` there too, which also mends the message.
+**Fix:** if the wrapper exits with 0, the program's own status counts. Where the kernel does not tell that, it is 1.
+
+**Test:** `a_rank_that_crashes_behind_a_pipeline_is_respawned` in [spares.rs](../../tests/suite/spares.rs).
 
 **Last release:** has it too.

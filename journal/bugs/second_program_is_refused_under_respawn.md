@@ -1,6 +1,6 @@
 # Under `--respawn`, a script's second MPI program is refused
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/second_program_is_refused_under_respawn) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** a valid job is refused, with advice that the user cannot follow.
 
@@ -12,6 +12,12 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): the first program's `ticket` stays, and `Ticket::issue` (crates/shoal/src/init/ticket.rs) refuses a directory that has one.
 
-**Suggested fix:** let a later program of the same launch replace the ticket. Mind that a respawn runs the script from its start, so its first program must not be taken for a spare. Or else say in the manual and in the error that `--respawn` serves one program.
+**Fix:** a later program of the same launch replaces the ticket.
+
+**Test:** `a_script_may_run_a_second_program_under_respawn_whose_ranks_are_not_respawned` in [spares.rs](../../tests/suite/spares.rs).
+
+**Still open:** the later program's ranks are not respawned, and the launcher says so as it starts ([test](../../tests/known/second_program_is_not_respawned)). A launcher can run a script only from its start.
+In `for day in 1 2; do DAY=$day ./model; done`, the new process would bring the first day into the second. To skip the earlier programs is no better: `./prepare > grid && ./model` would empty `grid`.
+Both give a wrong result where there is now an error.
 
 **Last release:** has it too.

@@ -1,6 +1,6 @@
 # A join directory that the machines do not share shows only at the first crash
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/unshared_join_directory_is_found_at_the_first_crash) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** a stated rule is broken, start-up could tell, and the job is lost later.
 
@@ -12,6 +12,10 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): only rank 0 touches the directory in start-up (`Ticket::issue`).
 
-**Suggested fix:** after start-up's last fence, have each node look for the ticket, and fail or warn if it is not there.
+**Fix:** under `--respawn`, one process of each node reads the ticket in start-up, and `MPI_Init` fails if it is not this job's.
+
+**Test:** `respawning_is_refused_at_once_if_the_machines_do_not_share_the_join_directory` in [spares.rs](../../tests/suite/spares.rs).
+
+**Cost:** a job with a join directory has one more barrier in start-up. The check was not tried on NFS.
 
 **Last release:** has it too.

@@ -14,6 +14,9 @@ static int pass(void *way) {
     int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
     if (is_replacement && strcmp(way, "exits") == 0)
         exit(2);
+    for (int turns = 0; is_replacement && getenv("OBEY") && turns < 2000; turns++, usleep(10000))
+        if (has_heard)
+            exit(atoi(getenv("OBEY")));
     if (rank == 0 && strcmp(way, "input-inside") == 0)
         getchar();
     if (error || has_replacement)
@@ -53,10 +56,10 @@ static void recover_by_hand(void) {
         getchar();
     if (is_replacement)
         return;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     if (rank == 0)
         raise(SIGKILL);
     /* A respawned process may have yet to join. */
-    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     while (MPIX_Comm_rebuild(WORLD, &comm) != MPI_SUCCESS)
         usleep(100000);
 }
@@ -78,6 +81,8 @@ int main(int argc, char **argv) {
         recover_by_hand();
     else
         CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
+    if (strcmp(argv[1], "linger") == 0)
+        sleep(25);
     puts("finished");
     return MPI_Finalize();
 }

@@ -35,6 +35,16 @@ impl Running {
         job
     }
 
+    /// Waits until the job has printed `cue` too.
+    #[track_caller]
+    pub fn await_cue(&self, cue: &str) {
+        let deadline = Instant::now() + Duration::from_secs(100);
+        while !self.printed().contains(cue) {
+            assert!(Instant::now() < deadline, "the job never said `{cue}`:\n{}", self.printed());
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Sends the launcher a signal, and returns its status and all that the job has printed.
     pub fn end_with(mut self, signal: Signal) -> (ExitStatus, String) {
         kill_process(Pid::from_child(&self.launcher), signal).expect("the launcher is our child");

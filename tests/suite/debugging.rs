@@ -18,7 +18,7 @@ fn line(comment: &str) -> String {
     format!("mistaken.c:{}", 1 + lines.position(|line| line.ends_with(&format!("/* {comment} */"))).unwrap())
 }
 
-fn shoal(words: &str, job: &Running) -> String {
+pub fn shoal(words: &str, job: &Running) -> String {
     output(Command::new(built("prefix/bin/shoal", "make")).args(words.split(' ')).arg(job.pid().to_string()))
 }
 

@@ -4,7 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::process::Signal;
 use shoal_tests::{Job, Program, Run, repository};
+
+use crate::debugging::shoal;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(50);
@@ -112,6 +115,35 @@ fn a_machine_that_wakes_after_its_job_has_failed_for_want_of_a_spare_ends_too() 
     let all = String::from_iter(runs.iter().map(Run::to_string));
     assert!(all.contains("frozen") && all.contains("0 spares are left"), "{all}");
     assert!(runs.iter().all(|run| !run.status.success()), "{all}");
+}
+
+#[test]
+fn the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job() {
+    let directory = tempfile::tempdir().unwrap();
+    let job = by_way_of(Program::test("troubles").job("gated 1"), directory.path());
+    let first = job.clone().layout("3x1").out_of_turn(TIMEOUT).start("troubled");
+    thread::scope(|scope| {
+        let visitor = scope
+            .spawn(|| newcomer(job.clone(), "1x1").options("--timeout 100 --fault pause:rank=0@1s").run());
+        while !first.printed().contains("do not answer") && !visitor.is_finished() {
+            thread::sleep(POLL);
+        }
+        let (status, printed) = first.end_with(Signal::USR2);
+        assert!(status.success(), "{printed}");
+        let run = visitor.join().unwrap();
+        assert!(run.status.success() && run.stderr.contains("only stopped ranks are left"), "{run}");
+    });
+}
+
+#[test]
+fn a_node_says_that_it_waits_while_timeouts_are_suspended_and_joins_afterwards() {
+    let directory = tempfile::tempdir().unwrap();
+    let job = by_way_of(Program::test("troubles").job("stoppable"), directory.path());
+    let first = job.clone().layout("3x1").out_of_turn(TIMEOUT).start("troubled");
+    shoal("suspend-timeouts 1h", &first);
+    let _visitor = newcomer(job, "1x1").out_of_turn(Duration::from_secs(60)).start("timeouts are suspended");
+    shoal("suspend-timeouts 0s", &first);
+    first.await_cue("have joined");
 }
 
 /// The job has eight nodes and two spare ones. Each time that it has lost a node, a launcher of its own brings another.

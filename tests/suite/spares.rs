@@ -277,3 +277,68 @@ fn a_newcomer_takes_its_address_and_ports_from_options() {
     );
     assert_eq!((status, errors.as_str()), (Some(0), "127.0.0.2 24000-24999\n"));
 }
+
+#[test]
+fn a_rank_that_crashes_behind_a_pipeline_is_respawned() {
+    let (job, _folder) = scripted(r#""$@" | cat"#);
+    let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
+    assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 3, "{run}");
+}
+
+/// A folder in the place of its file stands for a full disk.
+#[test]
+fn a_respawned_process_that_cannot_leave_its_address_still_joins() {
+    let (job, _folder) = scripted(r#"[ -z "$SHOAL_JOIN" ] || mkdir "$SHOAL_JOIN_DIR/node-3"; exec "$@""#);
+    let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
+    assert!(run.status.success() && run.stderr.contains("cannot find this node yet"), "{run}");
+}
+
+#[test]
+fn respawning_is_refused_at_once_if_the_machines_do_not_share_the_join_directory() {
+    let (job, folder) = scripted(r#"SHOAL_JOIN_DIR=$DIR/own-$PMI_RANK exec "$@""#);
+    let job = job.options(&format!("--respawn --join-dir {}", folder.path().display())).env("VICTIMS", "0");
+    let runs = job.run_on_machines(2);
+    let all = String::from_iter(runs.iter().map(ToString::to_string));
+    assert!(runs.iter().all(|run| !run.status.success()) && all.contains("that all machines share"), "{all}");
+}
+
+/// A respawned process would run the script from its start, and bring the first day's settings into the second.
+#[test]
+fn a_script_may_run_a_second_program_under_respawn_whose_ranks_are_not_respawned() {
+    let (job, _folder) = scripted(r#"VICTIMS=0 "$@" && "$@""#);
+    let run = job.clone().options("--respawn").env("VICTIMS", "0").run();
+    assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 6, "{run}");
+    let run = job.options("--respawn").run();
+    assert!(!run.status.success() && run.stderr.contains("0 spares are left"), "{run}");
+}
+
+/// To the other launchers, one that is stopped is as silent as one behind an outage.
+#[test]
+fn a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status() {
+    let lines = r#"parent() { ps -o ppid= -p $1; }
+        [ $PMI_RANK != 0 ] || {
+            until [ -e "$DIR/lost" ]; do sleep 0.1; done
+            launcher=$(parent $(parent $PPID))
+            sleep 10; kill -STOP $launcher; sleep 11; kill -CONT $launcher
+        } &
+        "$@" || { status=$?; : > "$DIR/lost"; exit $status; }
+        wait"#;
+    let folder = TempDir::new().unwrap();
+    let script = folder.path().join("script");
+    fs::write(&script, lines).unwrap();
+    let job = Program::at("/bin/sh").job(&format!(
+        "{} {} linger",
+        script.display(),
+        Program::test("relieved").path().display()
+    ));
+    let job = job.layout("1x1").options("--spares 1").env("DIR", folder.path().to_str().unwrap());
+    for run in job.run_on_machines(4) {
+        assert!(run.status.success(), "{run}");
+    }
+}
+
+#[test]
+fn a_spare_that_replaces_a_rank_which_obeyed_a_request_to_end_gets_the_request_too() {
+    let run = relieved("signal", "--spares 2").env("SIGNAL", "TERM").env("OBEY", "3").run();
+    assert!(run.status.code() == Some(3) && !run.stdout.contains("finished"), "{run}");
+}

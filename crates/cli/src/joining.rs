@@ -71,11 +71,16 @@ pub fn ending_mark(settings: &Settings) -> Option<PathBuf> {
 }
 
 /// What gives the ranks these settings.
-pub fn environment(settings: &Settings) -> impl Iterator<Item = (OsString, OsString)> {
+pub fn environment(settings: &Settings, respawns: usize) -> impl Iterator<Item = (OsString, OsString)> {
     let directory = settings.join_directory.clone().unwrap_or_default().into_os_string();
     let join = if settings.join == Join::On { "on" } else { "" };
-    let all =
-        [("SHOAL_JOIN_DIR", directory.clone()), (OUTER_DIRECTORY, directory), ("SHOAL_JOIN", join.into())];
+    let respawn = if respawns > 0 { "on" } else { "" };
+    let all = [
+        ("SHOAL_JOIN_DIR", directory.clone()),
+        (OUTER_DIRECTORY, directory),
+        ("SHOAL_JOIN", join.into()),
+        (shoal::init::RESPAWN_VARIABLE, respawn.into()),
+    ];
     // An empty one is as good as unset.
     let is_needed = |(name, value): &(&str, OsString)| !value.is_empty() || env::var_os(name).is_some();
     all.into_iter().filter(is_needed).map(|(name, value)| (name.into(), value))

@@ -191,13 +191,13 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
     let mut environment = outputs.environment()?;
-    environment.extend(joining::environment(&settings));
+    let respawns = if joining.respawn { settings.vacancies } else { 0 };
+    environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
     let ending_mark = joining::ending_mark(&settings);
     environment.extend(ending_mark.iter().map(|mark| (shoal::init::ENDING_VARIABLE.into(), mark.into())));
     // With --machines the rendezvous decides what the ranks are told.
     environment.extend(endpoints.variables().filter(|_| joining.join));
-    let respawns = if joining.respawn { settings.vacancies } else { 0 };
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match departure {
@@ -235,7 +235,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         programs,
         site,
         spares,
-        is_open: settings.join_directory.is_some(),
+        join_directory: settings.join_directory.clone(),
         has_other_machines: has_machines || settings.join_directory.is_some() && own_directory.is_none(),
         is_newcomer: settings.join == Join::On,
         respawns,
@@ -259,7 +259,7 @@ fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
             "--latency and --bandwidth apply between the nodes of this machine, which has one; see --layout",
         );
     }
-    if job.is_open
+    if job.join_directory.is_some()
         && (job.link != Conditions::default() || job.faults.iter().any(Fault::needs_emulated_network))
     {
         warn("the links of nodes that join the running job are not emulated, so nothing slows or cuts them");

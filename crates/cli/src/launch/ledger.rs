@@ -131,6 +131,11 @@ impl Ledger {
         self.excused.is_some()
     }
 
+    /// The processes that the job has finished without, if it has finished.
+    pub fn excused(&self) -> Option<Vec<Range<Process>>> {
+        Some(self.excused.as_ref()?.iter().map(|&process| process..process + 1).collect())
+    }
+
     pub fn has_finalized(&self, rank: Rank) -> bool {
         self.accounts[&rank].has_finished || self.has_failed_finalize(rank)
     }

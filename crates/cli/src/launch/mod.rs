@@ -20,6 +20,7 @@
 pub mod capacity;
 mod clock;
 mod console;
+mod epitaph;
 mod family;
 mod fault;
 mod floor;
@@ -69,8 +70,8 @@ pub struct Job {
     pub programs: Vec<Program>,
     pub site: Site,
     pub spares: usize,
-    /// Whether nodes may join the running job, so that it may have ranks which no launcher here knows.
-    pub is_open: bool,
+    /// Set if nodes may join the running job, so that it may have ranks which no launcher here knows.
+    pub join_directory: Option<PathBuf>,
     /// Whether this launch is such a node.
     pub is_newcomer: bool,
     /// Whether any other launcher may have ranks of this job.

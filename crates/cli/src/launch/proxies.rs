@@ -115,7 +115,8 @@ fn proxy_command(
     let mut command = Command::new(shoal_os::launch::own_executable());
     // In a group of its own, a proxy outlives a signal to the supervisor's.
     command.arg0("shoal").arg("guard").process_group(0);
-    let given = env::var("SHOAL_ADDRESS").ok().filter(|given| job.is_open && !given.is_empty());
+    let given =
+        env::var("SHOAL_ADDRESS").ok().filter(|given| job.join_directory.is_some() && !given.is_empty());
     let addresses = listening.map(|listening| list_addresses(&listening.interfaces)).or(given);
     command.env("SHOAL_ADDRESS", addresses.unwrap_or(job.default_address().into()));
     if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {

@@ -15,6 +15,7 @@ use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
+use super::epitaph::Epitaph;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::ledger::{Objection, Process};
@@ -57,6 +58,7 @@ pub struct Supervisor<'job> {
     tree: Tree,
     vigil: Vigil,
     survivors: Survivors,
+    epitaph: Option<Epitaph>,
     injector: Injector<'job>,
     rank_table: RankTable,
     respawns_left: usize,
@@ -125,7 +127,8 @@ impl<'job> Supervisor<'job> {
             proxies,
             unfinished: 1 + tree.children(),
             vigil: Vigil::new(&tree),
-            survivors: Survivors::new(&tree),
+            survivors: Survivors::new(&tree, job.outage_deadline),
+            epitaph: None,
             tree,
             injector,
             rank_table: RankTable::new(&job.site, job.timeouts, job.is_newcomer),
@@ -169,6 +172,7 @@ impl<'job> Supervisor<'job> {
             if self.pace.is_none() {
                 self.injector.apply_due(&self.proxies, &mut self.rank_table);
                 self.watch_barrier();
+                self.look_for_epitaph();
                 let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
@@ -187,7 +191,21 @@ impl<'job> Supervisor<'job> {
             self.finish_if_over();
         }
         self.await_recovery(inbox);
+        let excused = self.rank_table.ledger.excused();
+        if let Some(epitaph) = self.epitaph.as_ref().filter(|_| excused.is_some() || self.abort.is_some()) {
+            epitaph.write(excused);
+        }
         self.wind_up(events, inbox)
+    }
+
+    fn look_for_epitaph(&mut self) {
+        let are_all_stopped = self.rank_table.count(State::Running) == 0 && !self.rank_table.have_all_ended();
+        if let Some(excused) = self.epitaph.as_ref().filter(|_| are_all_stopped).and_then(Epitaph::read) {
+            if let Some(excused) = excused {
+                self.excuse(excused);
+            }
+            self.rank_table.note_departure();
+        }
     }
 
     /// Keeps a machine that has lost all its ranks until it hears whether the job has finished without them.
@@ -195,6 +213,8 @@ impl<'job> Supervisor<'job> {
         while self.has_started
             && self.verdict.is_none()
             && self.request_to_end.is_none()
+            && self.abort.is_none()
+            && self.job.time_limit.is_none_or(|time| Instant::now() < time)
             && self.rank_table.needs_word_of_recovery()
             && self.survivors.sides() > 0
         {
@@ -555,10 +575,35 @@ impl<'job> Supervisor<'job> {
         self.tree.send_down(&Note::Release(news.clone()));
         self.proxies.order_all(&Order::Release(news));
         if ends_startup {
-            self.has_started = true;
+            if std::mem::replace(&mut self.has_started, true) {
+                self.stop_respawning();
+            }
+            self.epitaph = self
+                .job
+                .join_directory
+                .as_deref()
+                .filter(|_| self.job.has_other_machines)
+                .and_then(Epitaph::of_current_job);
             self.rank_table.begin_program();
             self.tree.outlast_outages(self.job.outage_deadline);
             self.injector.start_clock(Origin::Startup);
+        }
+    }
+
+    /// A new process would run the script from its start, and take a rank of this program with the settings of the first.
+    fn stop_respawning(&mut self) {
+        if std::mem::take(&mut self.respawns_left) > 0 {
+            say("--respawn covers only a script's first MPI program; to cover this one, launch it by itself");
+            if !self.job.has_other_machines {
+                self.expect_no_new_spares();
+            }
+        }
+    }
+
+    /// Without this, ranks that lack spares wait until `SHOAL_OUTAGE_DEADLINE`.
+    fn expect_no_new_spares(&self) {
+        if let Some(mark) = &self.job.ending_mark {
+            let _ = std::fs::write(mark, "");
         }
     }
 
@@ -594,9 +639,8 @@ impl<'job> Supervisor<'job> {
         let has_chosen_to_end = ending.status() <= 128 && !self.rank_table.is_victim(rank)
             || matches!(ending, Ending::Unfinalized(ABOVE_ALL_SIGNALS..));
         let has_obeyed = is_as_asked || self.request_to_end.is_some() && has_chosen_to_end;
-        if let Some(mark) = self.job.ending_mark.as_ref().filter(|_| has_obeyed && self.has_started) {
-            // Without it the others wait until SHOAL_OUTAGE_DEADLINE.
-            let _ = std::fs::write(mark, "");
+        if has_obeyed && self.has_started {
+            self.expect_no_new_spares();
         }
         let may_respawn =
             self.has_started && self.curfew.is_none() && !has_obeyed && !self.injector.is_restarting();

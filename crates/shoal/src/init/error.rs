@@ -75,6 +75,8 @@ pub enum StartupError {
     JoinDirectory(PathBuf, io::Error),
     #[error("another job has used {} as its SHOAL_JOIN_DIR; give each job a new one", .0.display())]
     OldJoinDirectory(PathBuf),
+    #[error("{} lacks what rank 0 has written there; --respawn needs a --join-dir that all machines share", .0.display())]
+    UnsharedJoinDirectory(PathBuf),
     #[error("SHOAL_EXCUSED names {}, which exists and would pass for this job's list; remove it", .0.display())]
     OldExcuses(PathBuf),
     #[error("SHOAL_JOIN and SHOAL_JOIN_DIR need a launcher, such as `shoal run`")]

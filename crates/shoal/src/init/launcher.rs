@@ -14,6 +14,8 @@ use super::{ForeignTask, StartupError, task};
 
 /// Names a file that `shoal run` makes once one of its ranks has obeyed a request to end.
 pub const ENDING_VARIABLE: &str = "PMI_SHOAL_ENDING";
+/// Set by `shoal run --respawn`.
+pub const RESPAWN_VARIABLE: &str = "PMI_SHOAL_RESPAWN";
 
 const COMPLAINT_KEY: &str = "shoal-bad-setting";
 

@@ -63,3 +63,7 @@ pub const FAILURE_GRACE: Duration = Duration::from_secs(2);
 
 /// The ports of a respawned process: its own, its agent's, and the one from which it applies.
 pub const NEWCOMER_PORTS: usize = 3;
+
+/// How often a newcomer tries again to leave its address in the join directory, and the stack of the thread that does so.
+pub const ADDRESS_PAUSE: Duration = Duration::from_secs(1);
+pub const ADDRESS_STACK_BYTES: usize = 128 << 10;

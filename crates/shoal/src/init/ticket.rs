@@ -15,14 +15,17 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
+use std::{env, thread};
 
 use serde::{Deserialize, Serialize};
 use shoal_engine::Admission;
+use shoal_os::process::spawn_library_thread;
 use shoal_pmi::Bootstrap;
 
 use super::StartupError::{self, CannotJoin};
 use super::input::Input;
-use super::limits::NEWCOMER_PORTS;
+use super::launcher::{ENDING_VARIABLE, RESPAWN_VARIABLE};
+use super::limits::{ADDRESS_PAUSE, ADDRESS_STACK_BYTES, NEWCOMER_PORTS};
 use super::modex::{self, Writer};
 use super::program::Fingerprint;
 use super::records::{self, Record, encode};
@@ -30,8 +33,10 @@ use super::settings::{Address, Join, Settings};
 use super::{TransportChoice, terms};
 use crate::control::{self, Reception};
 use crate::directory::{Arrival, Node, SECRET_BYTES, Secret};
+use crate::progress::report;
 
-const TICKET_FILE: &str = "ticket";
+/// The name of the ticket in the join directory.
+pub const TICKET_FILE: &str = "ticket";
 const NODE_PREFIX: &str = "node-";
 
 /// What a newcomer must know of the job.
@@ -40,6 +45,7 @@ pub struct Ticket {
     #[serde(skip)]
     folder: PathBuf,
     secret: [u8; SECRET_BYTES],
+    launch: Option<u64>,
     spares: usize,
     vacancies: usize,
     /// The machine's parameters, as the launcher's store has them.
@@ -55,17 +61,20 @@ impl Ticket {
         let Some(folder) = &settings.join_directory else { return Ok(()) };
         let (secret, records) = (*records::get_secret(pmi)?.0.expose(), records::collect(pmi)?);
         let Settings { spares, vacancies, .. } = *settings;
-        let ticket = Self {
-            folder: folder.clone(),
-            secret,
-            spares,
-            vacancies,
-            machine,
-            first_input: Input::own(),
-            records,
-        };
+        let (launch, first_input) = (launch_name(pmi), Input::own());
+        let ticket =
+            Self { folder: folder.clone(), secret, launch, spares, vacancies, machine, first_input, records };
         let write = || {
             make_private(folder)?;
+            // All ranks are in this start-up, so an earlier program of their script has ended.
+            if launch.is_some()
+                && Self::load(folder, Vec::new()).is_ok_and(|earlier| earlier.launch == launch)
+            {
+                let addresses = arrivals(folder).map(|(node, _)| format!("{NODE_PREFIX}{node}"));
+                addresses
+                    .chain([TICKET_FILE.into()])
+                    .try_for_each(|name| fs::remove_file(folder.join(name)))?;
+            }
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(folder.join(TICKET_FILE))?;
             file.write_all(&encode(&(terms::for_newcomers(settings), ticket)))?;
@@ -81,6 +90,30 @@ impl Ticket {
     /// Reads the ticket, and holds this process's terms against the job's.
     pub fn read(settings: &Settings) -> Result<Self, StartupError> {
         let folder = settings.join_directory.clone().ok_or(CannotJoin("SHOAL_JOIN_DIR is not set".into()))?;
+        Self::load(&folder, terms::for_newcomers(settings))
+    }
+
+    /// Fails if this process would be respawned after a crash, and could not then find the job. All call it, once the ticket is issued.
+    pub fn check_shared(
+        pmi: &mut dyn Bootstrap,
+        settings: &Settings,
+        is_first_of_node: bool,
+    ) -> Result<(), StartupError> {
+        let Some(folder) = &settings.join_directory else { return Ok(()) };
+        pmi.fence()?;
+        if !is_first_of_node || env::var_os(RESPAWN_VARIABLE).is_none_or(|it| it.is_empty()) {
+            return Ok(());
+        }
+        // NFS remembers that a name was missing, until its folder is opened.
+        Vec::from_iter(folder.ancestors()).into_iter().rev().for_each(|it| drop(fs::read_dir(it)));
+        let secret = *records::get_secret(pmi)?.0.expose();
+        match Self::load(folder, Vec::new()) {
+            Ok(ticket) if ticket.secret == secret => Ok(()),
+            _ => Err(StartupError::UnsharedJoinDirectory(folder.clone())),
+        }
+    }
+
+    fn load(folder: &Path, own_terms: Vec<(&str, String)>) -> Result<Self, StartupError> {
         let (path, mut bytes) = (folder.join(TICKET_FILE), Vec::new());
         let unusable = |why: &dyn std::fmt::Display| CannotJoin(format!("{}: {why}", path.display()));
         let read = File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes).and(file.metadata()));
@@ -89,13 +122,13 @@ impl Ticket {
         }
         let (theirs, rest) =
             postcard::take_from_bytes::<Vec<(&str, &str)>>(&bytes).map_err(|_| unusable(&"it is damaged"))?;
-        for ((name, own), (_, theirs)) in terms::for_newcomers(settings).into_iter().zip(theirs) {
+        for ((name, own), (_, theirs)) in own_terms.into_iter().zip(theirs) {
             if own != theirs {
                 return Err(CannotJoin(format!("{name} is `{theirs}` in the job, but `{own}` here")));
             }
         }
         let ticket = postcard::from_bytes::<Self>(rest).ok().filter(|ticket| !ticket.records.is_empty());
-        Ok(Self { folder, ..ticket.ok_or_else(|| unusable(&"it is damaged"))? })
+        Ok(Self { folder: folder.into(), ..ticket.ok_or_else(|| unusable(&"it is damaged"))? })
     }
 
     pub fn secret(&self) -> Secret {
@@ -165,8 +198,7 @@ impl Ticket {
             is_respawned,
         )? {
             Reception::Answered(Admission::Granted(node)) => {
-                fs::write(self.folder.join(format!("{NODE_PREFIX}{node}")), arrival.encode())
-                    .map_err(|cause| StartupError::JoinDirectory(self.folder.clone(), cause))?;
+                leave_address(self.folder.join(format!("{NODE_PREFIX}{node}")), arrival.encode());
                 let size = self.records.iter().map(|record| record.residents.len()).sum();
                 return modex::write(
                     &self.records,
@@ -227,24 +259,65 @@ impl Ticket {
     }
 }
 
+/// Only later newcomers and the tools need the file. So a disk that is full costs the job no spare, and is tried again.
+fn leave_address(path: PathBuf, address: Vec<u8>) {
+    if let Err(cause) = fs::write(&path, &address) {
+        report(&format!(
+            "cannot write {} ({cause}), so new spares and `shoal status` cannot find this node yet",
+            path.display()
+        ));
+        let _ = spawn_library_thread("shoal-address", ADDRESS_STACK_BYTES, move || {
+            while fs::write(&path, &address).is_err() {
+                thread::sleep(ADDRESS_PAUSE);
+            }
+        });
+    }
+}
+
+/// The same for all programs that one `shoal run` has its ranks run in turn.
+fn launch_name(pmi: &dyn Bootstrap) -> Option<u64> {
+    env::var_os(ENDING_VARIABLE).map(|mark| shoal_engine::hash((mark, pmi.store())))
+}
+
+/// Fails as the start-up of a new job would with this join directory, but changes nothing.
+pub fn check_join_directory(folder: &Path) -> Result<(), StartupError> {
+    if folder.join(TICKET_FILE).exists() {
+        return Err(StartupError::OldJoinDirectory(folder.into()));
+    }
+    match is_open_to_others(folder) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            Err(StartupError::JoinDirectory(folder.into(), cause))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Makes the folder if need be. Whoever could write in it could remove the ticket, and so keep every newcomer out.
 fn make_private(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    if is_open_to_others(folder)? {
+        fs::set_permissions(folder, fs::Permissions::from_mode(fs::metadata(folder)?.mode() & 0o7755))?;
+        // Files may have come meanwhile.
+        ensure_empty(folder)?;
+    }
+    Ok(())
+}
+
+/// Fails for a folder that cannot be made private.
+fn is_open_to_others(folder: &Path) -> io::Result<bool> {
     let about = fs::metadata(folder)?;
     if about.uid() != rustix::process::geteuid().as_raw() {
         return Err(io::Error::other("it is another user's; name a new directory"));
     }
-    if about.mode() & 0o022 != 0 {
-        // One that holds files is in use for something else. The second look is for any that came meanwhile.
-        let ensure_empty = || match fs::read_dir(folder)?.next() {
-            Some(_) => Err(io::Error::other("other users can write in it; name a new directory")),
-            None => Ok(()),
-        };
-        ensure_empty()?;
-        fs::set_permissions(folder, fs::Permissions::from_mode(about.mode() & 0o7755))?;
-        ensure_empty()?;
+    if about.mode() & 0o022 == 0 { Ok(false) } else { ensure_empty(folder).map(|()| true) }
+}
+
+/// A folder that holds files is in use for something else.
+fn ensure_empty(folder: &Path) -> io::Result<()> {
+    match fs::read_dir(folder)?.next() {
+        Some(_) => Err(io::Error::other("other users can write in it; name a new directory")),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// The nodes that have joined, with their numbers. One whose file cannot be read, or is still being written, is left out.

@@ -1,6 +1,7 @@
 //! What a machine that has lost all its ranks knows of the others: whether any may yet say that the job has recovered.
 //!
 //! It [pings](Note::Ping) its neighbours, and gives one up when that leaves, falls silent, or says that no ranks are left on its side.
+//! One that has answered may be silent for as long as the ranks would wait out an outage. One that never answers may be why they were lost.
 
 use std::time::{Duration, Instant};
 
@@ -11,16 +12,17 @@ pub struct Survivors {
     /// For each link, how much longer it may stay silent. Zero if no word can come by it.
     time_left: Vec<Duration>,
     ping_at: Instant,
+    outage_deadline: Duration,
 }
 
 impl Survivors {
-    pub fn new(tree: &Tree) -> Self {
-        Self { time_left: vec![STALL; tree.links()], ping_at: Instant::now() }
+    pub fn new(tree: &Tree, outage_deadline: Duration) -> Self {
+        Self { time_left: vec![STALL; tree.links()], ping_at: Instant::now(), outage_deadline }
     }
 
     pub fn hear(&mut self, link: usize) {
         if !self.time_left[link].is_zero() {
-            self.time_left[link] = STALL;
+            self.time_left[link] = STALL + self.outage_deadline;
         }
     }
 

@@ -80,6 +80,9 @@ impl Session {
     /// How the rank has ended, given how the process did that was started for it. That may be a wrapper, which hides a failure.
     pub fn ending(&self, outermost: Ending) -> Ending {
         match outermost {
+            Ending::Exited(0) if self.is_taken => {
+                Ending::Unfinalized(self.wrapped.as_ref().map_or(0, Wrapped::status))
+            }
             Ending::Exited(status) if self.is_taken => Ending::Unfinalized(status),
             Ending::Exited(0) => self.hidden_failure().map_or(outermost, Ending::Hidden),
             _ => outermost,

@@ -123,6 +123,9 @@ pub(crate) fn calibrate(
         runtime.with(|engine| engine.fabric().tidy());
     }
     init::check_udp(runtime, directory, launcher.rank(), settings, start)?;
+    let is_first_of_node =
+        directory.residents(directory.node_of(launcher.rank())).next() == Some(launcher.rank());
+    init::Ticket::check_shared(launcher, settings, is_first_of_node)?;
     init::conclude(launcher)?;
     let text = launcher.get(0, MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(CalibrationError::Garbled(text))?;
