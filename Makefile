@@ -15,6 +15,7 @@
 # make long-tests           the other tests that CI runs, some of them as root
 # make lint                 rustfmt, clippy, ruff, mypy and shellcheck
 # make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
+# make trials               an error after two faults, `shoal status` among many descriptors, and jobs that mix this build with each release
 # make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds those that take tens of gigabytes
 # make compare              time Shoal and its peers, as root, and draw build/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
@@ -111,7 +112,7 @@ endef
 
 .PHONY: mount-tests calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
-.PHONY: status-rule mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
+.PHONY: trials status-rule mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -418,6 +419,15 @@ hundred-faults: all
 
 status-rule: all hydra open-mpi
 	$(CARGO) test --locked -p shoal-tests --test suite status_rule:: -- --ignored --nocapture
+
+RELEASES := 831c106d 8e622f71
+trials: all $(RELEASES:%=build/releases/%/prefix)
+	$(CARGO) test --locked -p shoal-tests --test suite scripts:: -- --ignored --nocapture
+
+build/releases/%/prefix:
+	mkdir -p $(@D)/source && git archive $* | tar -xC $(@D)/source
+	env -u CARGO_TARGET_DIR $(MAKE) -C $(@D)/source install PREFIX=$(abspath $@)
+	rm -rf $(@D)/source
 
 mishaps: all
 	$(CARGO) test --locked -p shoal-tests --test suite mishaps:: -- --ignored --nocapture

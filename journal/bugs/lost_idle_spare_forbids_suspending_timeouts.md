@@ -1,6 +1,6 @@
 # Once an idle spare's node is silent, `shoal suspend-timeouts` is refused
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/lost_idle_spare_forbids_suspending_timeouts) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** a valid command is refused.
 
@@ -12,6 +12,8 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): `suspend` in crates/cli/src/status/suspension.rs excuses only nodes that have failed.
 
-**Suggested fix:** excuse a node that has only idle spares, which have no vote.
+**Fix:** the command asks which nodes have no working rank, and only warns of those. The job no longer says that spares answer again while its timeouts are off.
+
+**Test:** `timeouts_can_be_suspended_while_an_idle_spare_is_silent` in [debugging.rs](../../tests/suite/debugging.rs).
 
 **Last release:** has it too.

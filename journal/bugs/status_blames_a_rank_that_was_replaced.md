@@ -1,6 +1,6 @@
 # `shoal status` calls a running job STOPPED, for a rank that was replaced
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/status_blames_a_rank_that_was_replaced) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** wrong diagnosis.
 
@@ -12,6 +12,8 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): `Gone` (crates/cli/src/status/activity.rs) is only for whole nodes, so a single evicted process keeps the state `Stopped`.
 
-**Suggested fix:** have the agent report each evicted process as gone.
+**Fix:** the agent reports such a process as left out, which ranks with the dead.
+
+**Test:** `a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped` in [debugging.rs](../../tests/suite/debugging.rs).
 
 **Last release:** has it too.

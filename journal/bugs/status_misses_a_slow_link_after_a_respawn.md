@@ -1,6 +1,6 @@
 # After a respawn on a host, `shoal status` no longer sees that its link is slow
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/status_misses_a_slow_link_after_a_respawn) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing launchers, spares and tools.
 
 **Kind:** wrong diagnosis.
 
@@ -12,6 +12,8 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Cause** (read): the respawned process is a node of its own, and one of its ping partners (`partners` in crates/report/src/links.rs) is on its own host. A link counts as good as its best path, which here is loopback. Two processes that are respawned in a row on one host are always partners. `--report` shares the code.
 
-**Suggested fix:** judge links by host: leave out paths between nodes that share a real address.
+**Fix:** a node that has joined takes no part in the pings if an earlier one has its name.
+
+**Test:** `a_respawned_process_is_not_timed_beside_its_host` in [debugging.rs](../../tests/suite/debugging.rs). The links of newcomers cannot be emulated, so it does not slow one.
 
 **Last release:** has it too.

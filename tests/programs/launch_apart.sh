@@ -27,9 +27,10 @@ on_machines() {
             --rendezvous 127.0.1.1:7000 --secret-file /run/secret -- "$@" &
         pids="$pids $!"
     done
-    status=0
+    status=0 machine=0
     for pid in $pids; do
-        if wait "$pid"; then echo "a machine has status 0"; else status=$?; fi
+        if wait "$pid"; then echo "machine $machine has status 0"; else status=$?; fi
+        machine=$((machine + 1))
     done
     return "$status"
 }

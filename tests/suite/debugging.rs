@@ -226,3 +226,36 @@ fn a_host_whose_process_was_respawned_is_not_called_silent() {
     let screen = shoal("status", &job);
     assert!(screen.contains("rank 3 (node3") && !screen.contains("SILENT"), "{screen}");
 }
+
+#[test]
+fn timeouts_can_be_suspended_while_an_idle_spare_is_silent() {
+    let job =
+        troubled("stoppable", "3x1").options("--spares 1 --fault pause:rank=3@1s").start("do not answer");
+    assert!(shoal("suspend-timeouts 1m", &job).contains("suspended for 1m"));
+    sleep(Duration::from_secs(2));
+    assert!(!job.printed().contains("answer again"), "{}", job.printed());
+}
+
+fn recovered_tidal(layout: &str, options: &str) -> Running {
+    let job = Program::build("examples/tidal").job("--steps 100000000 --survive --checkpoint-every 200");
+    job.layout(layout).options(options).start("going on from")
+}
+
+#[test]
+fn a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped() {
+    let screen = shoal("status", &recovered_tidal("2x2", "--spares 1 --fault pause:rank=1@1s"));
+    assert!(!screen.starts_with("STOPPED") && screen.contains("left out"), "{screen}");
+}
+
+/// Their paths to each other would pass for the host's link.
+#[test]
+fn a_respawned_process_is_not_timed_beside_its_host() {
+    let status = shoal("status --json", &recovered_tidal("3x2", "--respawn --fault kill:rank=5@1s"));
+    let nodes = serde_json::from_str::<serde_json::Value>(&status).unwrap()["nodes"].take();
+    let on_host = Vec::from_iter(nodes.as_array().unwrap().iter().filter(|node| node["name"] == "node2"));
+    assert!(
+        on_host.len() == 2 && on_host.iter().filter(|node| node["link"].is_null()).count() == 1,
+        "{status}"
+    );
+    assert_eq!(on_host[0]["is_link_judged"], on_host[1]["is_link_judged"], "{status}");
+}

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program, Run, repository};
 
 use crate::debugging::shoal;
@@ -122,12 +122,18 @@ fn the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job() {
     let directory = tempfile::tempdir().unwrap();
     let job = by_way_of(Program::test("troubles").job("gated 1"), directory.path());
     let first = job.clone().layout("3x1").out_of_turn(TIMEOUT).start("troubled");
+    let script = directory.path().join("script");
+    fs::write(&script, r#"echo $$ > "$0.pid"; exec "$@""#).unwrap();
+    let arguments = format!("{} {} gated 1", script.display(), Program::test("troubles").path().display());
+    let node = newcomer(by_way_of(Program::at("/bin/sh").job(&arguments), directory.path()), "1x1");
     thread::scope(|scope| {
-        let visitor = scope
-            .spawn(|| newcomer(job.clone(), "1x1").options("--timeout 100 --fault pause:rank=0@1s").run());
-        while !first.printed().contains("do not answer") && !visitor.is_finished() {
-            thread::sleep(POLL);
-        }
+        let visitor = scope.spawn(|| node.options("--timeout 100").run());
+        first.await_cue("have joined");
+        // The node's own start-up ends a moment after the vote.
+        thread::sleep(Duration::from_secs(3));
+        let pid = fs::read_to_string(script.with_extension("pid")).unwrap().trim().parse().unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), Signal::STOP).unwrap();
+        first.await_cue("do not answer");
         let (status, printed) = first.end_with(Signal::USR2);
         assert!(status.success(), "{printed}");
         let run = visitor.join().unwrap();

@@ -145,3 +145,24 @@ fn mpi4py_passes_its_own_tests_on_three_ranks() {
 fn mpi4py_passes_its_own_tests_on_five_ranks() {
     mpi4py_passes_on("1,3,1");
 }
+
+#[test]
+#[ignore = "it times jobs that fill five cores each; run `make trials`"]
+fn an_error_is_in_time_after_a_broken_link_and_then_a_cut() {
+    passes(usize::MAX, "tests/trials/two_faults/run build/prefix");
+}
+
+#[test]
+#[ignore = "it holds 1.5 million descriptors; run `make trials`"]
+fn status_finds_a_job_in_time_among_very_many_descriptors() {
+    passes(usize::MAX, "tests/trials/many_descriptors/run build/prefix");
+}
+
+#[test]
+#[ignore = "it needs the earlier releases; run `make trials`"]
+fn survivors_go_on_if_only_the_launcher_or_the_library_is_an_earlier_releases() {
+    passes(
+        4,
+        "for it in build/releases/*/prefix; do tests/trials/other_build/run build/prefix $it || exit; done",
+    );
+}

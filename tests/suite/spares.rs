@@ -163,6 +163,14 @@ fn a_range_of_ports_must_have_room_for_respawned_processes() {
     let options = format!("--respawn --join-dir {} --ports 10000-10011", folder.path().display());
     let run = &relieved("exit", &options).run_on_machines(1)[0];
     assert!(run.stderr.contains("needs 13 ports"), "{run}");
+    let run = relieved("exit", "--respawn").env("SHOAL_PORTS", "10000-10005").run();
+    assert!(run.stderr.contains("needs 12 ports"), "{run}");
+}
+
+#[test]
+fn respawning_without_timeouts_is_said_to_be_futile_before_any_crash() {
+    let run = Program::at("/bin/true").job("").options("--respawn").env("SHOAL_TIMEOUTS", "off").run();
+    assert!(run.status.success() && run.stderr.contains("--respawn can replace no rank"), "{run}");
 }
 
 /// The script stands for an applicant that gets no answer.

@@ -77,8 +77,9 @@ impl Trial {
             && self.stage == "step"
             && self.victims < 6
         {
-            // The launcher of a machine that is cut off cannot hear of the recovery.
-            let is_unheard = self.harm.1 >= 100 && run.stdout.matches("a machine has status 0").count() == 2;
+            // The launcher of machine 0, which is cut off, cannot hear of the recovery.
+            let has_status_0 = |machine| run.stdout.contains(&format!("machine {machine} has status 0"));
+            let is_unheard = self.harm.1 >= 100 && [0, 1, 2].map(has_status_0) == [false, true, true];
             assert!(
                 model.has_result() && (run.status.success() || is_unheard),
                 "{self:?} has failed though it can recover: {run}"

@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use shoal::init::settings::{Join, Settings};
 use tempfile::TempDir;
 
+use crate::shape::Shape;
+
 /// By this a launcher that a rank runs knows that the directory which it has inherited is another job's.
 const OUTER_DIRECTORY: &str = "PMI_SHOAL_JOIN_DIR";
 
@@ -63,6 +65,11 @@ impl Joining {
         settings.join_directory = Some(directory.path().into());
         Ok(Some(directory))
     }
+}
+
+/// The ports that a launch's processes and nodes listen on. A respawned process has an agent of its own, and applies from one more.
+pub fn ports_needed(shape: &Shape, respawns: usize) -> usize {
+    shape.ranks() + shape.0.len() + 2 * respawns.min(shape.ranks())
 }
 
 /// The path for [`shoal::init::ENDING_VARIABLE`]. Each of a job's launchers has its own.

@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
 use crate::launch::{self, Departure, Endpoints, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::shape::Shape;
 use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
@@ -220,6 +221,11 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
             (site, Some(meeting))
         }
     };
+    if let Some(ports) = settings.ports.as_ref().filter(|_| respawns > 0 && meeting.is_none()) {
+        let sizes = (0..site.layout.nodes()).map(|node| site.layout.ranks_on(node).count());
+        let needed = joining::ports_needed(&Shape(sizes.collect()), respawns);
+        ensure!(ports.len() >= needed, "with --respawn this machine needs {needed} ports; widen SHOAL_PORTS");
+    }
     for fault in &faults {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
@@ -263,6 +269,9 @@ fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
         && (job.link != Conditions::default() || job.faults.iter().any(Fault::needs_emulated_network))
     {
         warn("the links of nodes that join the running job are not emulated, so nothing slows or cuts them");
+    }
+    if job.respawns > 0 && !job.timeouts {
+        warn("--respawn can replace no rank while SHOAL_TIMEOUTS is off, since the job then holds no votes");
     }
     if settings.spares != 0 && settings.spares != job.spares {
         warn("ignoring SHOAL_SPARES, which is for other launchers; use --spares");

@@ -132,3 +132,14 @@ fn the_directory_for_checkpoints_is_tried() {
         ["checkpoints", "problem", "SHOAL_CHECKPOINT_DIR"],
     );
 }
+
+#[test]
+fn a_join_directory_that_a_job_would_refuse_is_a_problem() {
+    let folder = tempfile::tempdir().unwrap();
+    let setting = format!("SHOAL_JOIN_DIR={}", folder.path().display());
+    assert_finds(&format!("{setting}/new"), "", 0, ["new spares", "ok", ""]);
+    assert_finds(&format!("{setting} SHOAL_JOIN=on"), "", 1, ["new spares", "problem", "running job's"]);
+    fs::write(folder.path().join("ticket"), "").unwrap();
+    assert_finds(&setting, "", 1, ["new spares", "problem", "give each job a new one"]);
+    assert_finds(&format!("{setting}/ticket/new"), "", 1, ["new spares", "problem", "name another"]);
+}

@@ -155,3 +155,9 @@ fn bench_shows_progress_and_plots_only_when_asked_or_on_a_terminal() {
     assert!(live.contains("\x1b[K\r\ncollective") && live.contains("median time against size"), "{live}");
     assert!(complaint(&mut shoal("bench main --plot unused.svg")).contains("sweep"));
 }
+
+#[test]
+fn explain_refuses_a_call_whose_time_it_cannot_count() {
+    let said = complaint(&mut shoal("explain alltoall --bytes 16GiB --layout 512x64 --bandwidth 1kbit"));
+    assert!(said.contains("too long for the cost model"), "{said}");
+}

@@ -48,6 +48,13 @@ pub fn partners(node: usize, nodes: usize) -> Vec<usize> {
     steps.into_iter().map(|step| (node + step) % nodes).collect()
 }
 
+/// Those of these named nodes that time their paths. Nodes from `founders` on have joined later, and one with the name of an
+/// earlier node is on its host, as after a respawn. A path between the two would cross no link.
+pub fn one_for_each_host<'a>(nodes: impl Iterator<Item = (usize, &'a str)>, founders: usize) -> Vec<usize> {
+    let mut hosts = BTreeSet::new();
+    nodes.filter(|&(node, name)| hosts.insert(name) || node < founders).map(|(node, _)| node).collect()
+}
+
 impl Speed {
     /// Its rate in words.
     pub fn rate(&self) -> String {
@@ -105,6 +112,13 @@ impl Links {
     /// With one partner only, a fault could be at either end.
     pub fn is_judged(&self, node: usize) -> bool {
         self.paths[node].iter().flat_map(|path| [path.from, path.to]).collect::<BTreeSet<_>>().len() > 2
+    }
+
+    /// The same, but a node without paths is judged if [its host](one_for_each_host) is.
+    pub fn is_host_judged<'a>(&self, node: usize, name: impl Fn(usize) -> &'a str) -> bool {
+        self.is_judged(node)
+            || self.paths[node].is_empty()
+                && (0..node).any(|host| name(host) == name(node) && self.is_judged(host))
     }
 
     /// The nodes whose links are slow, the worst first, each with the rest of a sentence about it.

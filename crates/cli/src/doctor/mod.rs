@@ -13,7 +13,8 @@ use std::path::Path;
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use shoal::init::settings::Settings;
+use shoal::init::settings::{Join, Settings};
+use shoal::init::{TICKET_FILE, check_join_directory};
 use shoal_plan::Layout;
 
 pub use self::trial::take_part;
@@ -140,7 +141,13 @@ fn examine(here: &[usize], options: &Options) -> Vec<Finding> {
         room::cores(ranks),
         room::priority(),
     ];
-    findings.extend(settings.checkpoint_directory.as_deref().map(checkpoints));
+    findings.extend(
+        settings
+            .checkpoint_directory
+            .as_deref()
+            .map(|it| writable("checkpoints", "SHOAL_CHECKPOINT_DIR", it)),
+    );
+    findings.extend(settings.join_directory.as_deref().map(|it| joining(it, settings.join)));
     findings.extend(network);
     findings.extend(trial::run(&settings));
     findings
@@ -153,11 +160,24 @@ fn spelling(settings: &Settings) -> Finding {
 }
 
 /// A job would make the directory, so this tries the nearest one that exists.
-fn checkpoints(directory: &Path) -> Finding {
-    let trial = tempfile::tempfile_in(directory.ancestors().find(|it| it.exists()).unwrap_or(directory));
+fn writable(check: &'static str, setting: &str, directory: &Path) -> Finding {
+    let whole = std::path::absolute(directory).unwrap_or_default();
+    let trial = tempfile::tempfile_in(whole.ancestors().find(|it| it.exists()).unwrap_or(directory));
     let found = match &trial {
         Ok(_) => format!("{} can be written", directory.display()),
         Err(error) => format!("{} cannot be written: {}", directory.display(), error.kind()),
     };
-    Finding::new("checkpoints", found).problem_if(trial.is_err(), "name another SHOAL_CHECKPOINT_DIR")
+    Finding::new(check, found).problem_if(trial.is_err(), format!("name another {setting}"))
+}
+
+fn joining(directory: &Path, join: Join) -> Finding {
+    let finding = writable("new spares", "SHOAL_JOIN_DIR", directory);
+    if join != Join::Off {
+        return finding
+            .problem_if(!directory.join(TICKET_FILE).exists(), "name the running job's SHOAL_JOIN_DIR");
+    }
+    match check_join_directory(directory) {
+        Ok(()) => finding,
+        Err(error) => finding.problem_if(true, error.to_string()),
+    }
 }

@@ -68,6 +68,7 @@ pub fn explain(options: &Options) -> Result<()> {
         "a reduction's --bytes must be a multiple of {ELEMENT_BYTES}"
     );
     let machine = machine(options)?;
+    refuse_on_overflow();
     let call = case.call(layout.size());
     let (mut candidates, chosen) = (
         shoal_plan::candidates(&layout, &call, &machine),
@@ -93,6 +94,22 @@ pub fn explain(options: &Options) -> Result<()> {
         text = format!("{text}\n\n{}", drawing::draw(&layout, wanted)?);
     }
     Ok(print::line(&text)?)
+}
+
+/// The cost model counts nanoseconds in 64 bits, which is 584 years. Only working out a cost shows whether it fits.
+fn refuse_on_overflow() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if let Some("attempt to multiply with overflow" | "attempt to add with overflow") =
+            panic.payload().downcast_ref::<&str>().copied()
+        {
+            shoal::progress::report(
+                "this call is too long for the cost model; try fewer --bytes or more --bandwidth",
+            );
+            std::process::exit(2);
+        }
+        usual(panic);
+    }));
 }
 
 fn machine(options: &Options) -> Result<Machine> {

@@ -21,6 +21,8 @@ pub enum State {
     Dead,
     /// Its whole node has died or been left out.
     Gone,
+    /// It is stopped, and the job has gone on without it.
+    LeftOut,
     Stopped,
     /// The job hears its node, but this machine does not.
     Unreachable,
@@ -85,6 +87,7 @@ fn state(sighting: Option<&Sighting>) -> State {
         None => State::Silent,
         Some((Health::Dead, _)) => State::Dead,
         Some((Health::Gone, _)) => State::Gone,
+        Some((Health::LeftOut, _)) => State::LeftOut,
         Some((Health::Unreachable, _)) => State::Unreachable,
         Some((Health::Stopped, _)) => State::Stopped,
         Some((Health::Running, false)) if sighting.is_some_and(|it| it.is_polling) => State::Polling,

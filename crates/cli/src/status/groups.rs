@@ -113,7 +113,7 @@ fn absentees(
         for rank in members {
             match &sample.sightings[*rank] {
                 // Whether or not it has arrived, it holds the others up.
-                None | Some(Sighting { health: Health::Stopped | Health::Dead, .. }) => {
+                None | Some(Sighting { health: Health::Stopped | Health::LeftOut | Health::Dead, .. }) => {
                     absent[index].push(*rank)
                 }
                 Some(Sighting { latest: Some(mark), .. })

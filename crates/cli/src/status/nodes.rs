@@ -56,7 +56,7 @@ pub fn of(directory: &Directory, [first, last]: [&Sample; 2], links: &Links) -> 
             sent_bytes_per_s,
             received_bytes_per_s,
             link: links.speed(index),
-            is_link_judged: links.is_judged(index),
+            is_link_judged: links.is_host_judged(index, |node| &directory.node(node).name),
             link_fault: None,
         }
     };

@@ -6,7 +6,7 @@ use shoal::diagnose::status::limits::{PAGE_PROCESSES, RETRY_PAUSE, TRIES};
 use shoal::diagnose::status::{Answer, Asker, Health, Question, Sighting};
 use shoal::directory::Directory;
 use shoal_plan::{Node, Rank};
-use shoal_report::links::{Path, partners};
+use shoal_report::links::{Path, one_for_each_host, partners};
 
 pub struct Sample {
     pub taken_at: Instant,
@@ -23,6 +23,7 @@ impl Sample {
 /// Some of the ranks of one node.
 struct Page {
     node: Node,
+    name: String,
     number: usize,
     ranks: Vec<Rank>,
     is_silent: bool,
@@ -30,6 +31,7 @@ struct Page {
 
 pub struct Sampler {
     size: usize,
+    founders: usize,
     pages: Vec<Page>,
 }
 
@@ -38,10 +40,16 @@ impl Sampler {
         let mut pages = Vec::new();
         for (node, residents) in residents(directory).iter().enumerate() {
             for (number, ranks) in residents.chunks(PAGE_PROCESSES).enumerate() {
-                pages.push(Page { node, number, ranks: ranks.into(), is_silent: false });
+                pages.push(Page {
+                    node,
+                    name: directory.node(node).name.clone(),
+                    number,
+                    ranks: ranks.into(),
+                    is_silent: false,
+                });
             }
         }
-        Self { size: directory.size(), pages }
+        Self { size: directory.size(), founders: directory.founders().len(), pages }
     }
 
     /// Gives silent nodes another chance.
@@ -83,10 +91,11 @@ impl Sampler {
 
     /// Asks each node that answers how good its paths are. With a `turn`, it then pings the partner whose turn that is.
     pub fn paths(&self, asker: &mut Asker, turn: Option<usize>) -> Vec<Path> {
-        let nodes: Vec<_> = self.pages.iter().filter(|page| page.number == 0 && !page.is_silent).collect();
+        let heard = self.pages.iter().filter(|page| page.number == 0 && !page.is_silent);
+        let nodes = one_for_each_host(heard.map(|page| (page.node, &*page.name)), self.founders);
         let inquiry = |place: usize| {
             let partner = turn.and_then(|turn| partners(place, nodes.len()).into_iter().cycle().nth(turn));
-            (nodes[place].node, Question::Paths { ping: partner.map(|partner| nodes[partner].node) })
+            (nodes[place], Question::Paths { ping: partner.map(|partner| nodes[partner]) })
         };
         let answers = asker.ask(&(0..nodes.len()).map(inquiry).collect::<Vec<_>>());
         let paths = |answer| if let Answer::Paths(paths) = answer { paths } else { Vec::new() };

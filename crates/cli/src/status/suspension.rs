@@ -36,12 +36,23 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     // No wait for the silent, in which the suspension might run out.
     let earlier = asker.ask_any(&to_all(Question::Suspension));
     let answers = asker.ask(&to_all(Question::SuspendTimeouts(time)));
-    let has_failed = |node: Node| {
-        let says_so = |answer: &Answer| matches!(answer, Answer::Nodes(bits) if super::has_bit(bits, node));
-        answers.iter().flatten().any(says_so)
+    let names = |answer: &Answer, node| matches!(answer, Answer::Nodes(bits) if super::has_bit(bits, node));
+    let has_failed = |node| answers.iter().flatten().any(|answer| names(answer, node));
+    let silent = nodes
+        .iter()
+        .zip(&answers)
+        .filter(|&(&node, answer)| answer.is_none() && !has_failed(node) && !time.is_zero());
+    let (idle, working): (Vec<Node>, _) = match &Vec::from_iter(silent.map(|(&node, _)| node))[..] {
+        [] => Default::default(),
+        silent => {
+            let idle = asker.ask_any(&to_all(Question::IdleNodes));
+            silent.iter().partition(|&&node| idle.as_ref().is_some_and(|answer| names(answer, node)))
+        }
     };
-    let silent = nodes.iter().zip(&answers).find(|&(&node, answer)| answer.is_none() && !has_failed(node));
-    if let Some((&silent, _)) = silent.filter(|_| !time.is_zero()) {
+    if let Some(&node) = idle.first() {
+        warn(format_args!("{} does not answer, but has only idle spares", directory.node(node).name));
+    }
+    if let Some(&silent) = working.first() {
         let name = &directory.node(silent).name;
         // The question waits in the socket of a node that is stopped.
         ensure!(

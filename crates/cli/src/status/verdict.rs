@@ -31,6 +31,7 @@ fn main_finding(findings: &Findings, directory: &Directory) -> String {
         .or_else(|| {
             idle(findings, State::Dead)
                 .or(idle(findings, State::Gone))
+                .or(idle(findings, State::LeftOut))
                 .or(idle(findings, State::Unreachable))
                 .map(|activity| format!("RUNNING, but {}", doing(activity)))
         })
@@ -52,6 +53,7 @@ pub fn doing(activity: &Activity) -> String {
         }
         State::Dead => format!(" {is} dead; the last call was {call}"),
         State::Gone => format!(" {is} gone: the job has found the node dead, or left it out"),
+        State::LeftOut => format!(" {is} stopped, and {has} been left out of the job"),
         State::Unreachable => " cannot be asked from this machine, though the job hears the node".into(),
         State::Stopped => format!(" {is} stopped; the last call was {call}"),
         State::Computing => format!(" {has} been computing for {time} since {call}"),

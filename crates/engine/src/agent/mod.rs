@@ -310,6 +310,18 @@ impl Agent {
         (0..self.job.nodes()).filter(|&node| self.has_node_failed(node))
     }
 
+    /// The nodes on which each process has failed or is an idle spare.
+    pub fn idle_nodes(&self) -> impl Iterator<Item = Node> {
+        let detector = &self.state.detector;
+        let idle = self.job.spares.without(&detector.failure_log().recruited).union(detector.failed());
+        (0..self.job.nodes()).filter(move |&node| idle.covers_range(self.job.on(node)))
+    }
+
+    /// Whether the process with this index on the node has died or been left out.
+    pub fn has_resident_failed(&self, local: usize) -> bool {
+        self.job.own().nth(local).is_some_and(|process| self.state.detector.failed().contains(process))
+    }
+
     /// The nodes that have given a sign of life within `time`.
     pub fn nodes_heard_within(&self, time: Duration) -> impl Iterator<Item = Node> {
         let State { detector, clock, .. } = &self.state;

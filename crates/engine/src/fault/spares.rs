@@ -92,8 +92,9 @@ impl<F: Fabric> Engine<F> {
             (Some(spare), _) if view.silent.contains(spare) => (spare, "do not answer"),
             (Some(spare), _) => (spare, "have failed"),
             (None, Some(spare)) if worker.vacant(old).contains(&spare) => (spare, "have joined"),
-            (None, Some(spare)) => (spare, "answer again"),
-            (None, None) => return,
+            // Without timeouts nobody counts as silent.
+            (None, Some(spare)) if config.timeouts => (spare, "answer again"),
+            (None, _) => return,
         };
         let node = &config.node_names[config.nodes.at(worker.everybody.layout().rank_at_sorted(spare))];
         let warning =

@@ -45,6 +45,11 @@ impl StatusChannel {
         Ok((Self::VARIABLE, format!("{}:{}", socket.as_raw_fd(), fstat(socket)?.st_ino)))
     }
 
+    /// Whether the launcher is Shoal's, and later than the releases that had no such channel.
+    pub fn is_offered() -> bool {
+        env::var_os(Self::VARIABLE).is_some()
+    }
+
     /// `None` under any launcher but Shoal's.
     pub fn from_env() -> Option<Self> {
         let offer = env::var(Self::VARIABLE).ok()?;

@@ -69,7 +69,10 @@ impl<'a> Figures<'a> {
             ranks,
             rows,
             stragglers,
-            unjudged_links: nodes.keys().filter(|&&node| !links.is_judged(node)).count(),
+            unjudged_links: nodes
+                .keys()
+                .filter(|&&node| !links.is_host_judged(node, |node| &occasion.nodes[node]))
+                .count(),
             nodes: nodes.into_values().collect(),
         }
     }

@@ -55,6 +55,7 @@ use std::time::Instant;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
+use shoal_pmi::pmi1::StatusChannel;
 use shoal_pmi::{Bootstrap, STARTED_KEY};
 
 pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
@@ -358,7 +359,8 @@ fn hand_over(
         return;
     }
     let send = |socket| handover::send(socket, settings, secret, modex.as_fd(), control);
-    let _ = match settings.handover {
+    // The launcher of an earlier release would drop the node without a word.
+    let _ = match settings.handover.filter(|_| StatusChannel::is_offered()) {
         Some(socket) => send(socket),
         None => node_monitor::summon(lever, send),
     };

@@ -196,6 +196,11 @@ impl Ticket {
             settings.ports.clone(),
             outage_end.map_or(deadline, |end| end.max(deadline)),
             is_respawned,
+            || {
+                report(
+                    "the job's timeouts are suspended, so this node joins only once `shoal suspend-timeouts` has ended",
+                )
+            },
         )? {
             Reception::Answered(Admission::Granted(node)) => {
                 leave_address(self.folder.join(format!("{NODE_PREFIX}{node}")), arrival.encode());

@@ -50,7 +50,9 @@ pub fn apply(
     ports: Option<std::ops::RangeInclusive<u16>>,
     mut deadline: Instant,
     is_respawned: bool,
+    on_suspension: impl FnOnce(),
 ) -> io::Result<Reception> {
+    let mut on_suspension = Some(on_suspension);
     let (keys, nonce) = (Keys::of_job(secret), getrandom::u64()?.to_le_bytes());
     // The agent's own socket must keep what the job sends it meanwhile.
     let bind = |port| super::packets::bind(&arrival.node.interfaces[0], port, 0, &keys);
@@ -93,6 +95,9 @@ pub fn apply(
             match postcard::from_bytes::<Answer>(answer).ok().filter(|answer| answer.nonce == nonce) {
                 Some(Answer { admission: Admission::Pending, is_suspended, .. }) => {
                     if is_suspended {
+                        if let Some(say_so) = on_suspension.take() {
+                            say_so();
+                        }
                         deadline = deadline.max(Instant::now() + APPLICATION_SILENCE);
                     }
                     (last, answered_at, unanswered) =

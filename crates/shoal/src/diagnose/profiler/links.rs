@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use shoal_engine::{CommId, Process};
 use shoal_report::limits::PINGS;
-use shoal_report::links::{Path, partners};
+use shoal_report::links::{Path, one_for_each_host, partners};
 
 use super::limits::ECHO_TIME;
 use crate::diagnose::messages::{Delivery, Request, ask};
@@ -17,8 +17,11 @@ pub fn time(runtime: &Runtime, survivors: &[Process], me: Process) -> Vec<Path> 
     if first(layout.node_of(me)) != Some(me) {
         return Vec::new();
     }
-    let nodes: Vec<_> = (0..layout.nodes()).filter(|&node| first(node).is_some()).collect();
-    let place = nodes.partition_point(|&node| node < layout.node_of(me));
+    let (names, vacancies) =
+        runtime.with(|engine| (engine.config().node_names.clone(), engine.config().vacancies));
+    let living = (0..layout.nodes()).filter(|&node| first(node).is_some());
+    let nodes = one_for_each_host(living.map(|node| (node, &*names[node])), layout.nodes() - vacancies);
+    let Ok(place) = nodes.binary_search(&layout.node_of(me)) else { return Vec::new() };
     let (mut queues, mut found) = (runtime.with(|engine| engine.fabric().heartbeat().queues()), Vec::new());
     let accept = |delivery| match delivery {
         Delivery::Paths { paths, is_echoed } => Some((paths, is_echoed)),

@@ -18,8 +18,15 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
     let Ok(message) = postcard::from_bytes::<ControlMessage>(bytes) else { return };
     let answer = match message.question {
         Question::Sightings(page) => {
-            let page = slots.chunks(PAGE_PROCESSES).nth(page).unwrap_or_default();
-            Answer::Sightings(page.iter().map(|slot| slot.read().map(sight).unwrap_or_default()).collect())
+            let look = |(local, slot): (usize, &Slot)| match slot.read().map(sight).unwrap_or_default() {
+                it if it.health == Health::Stopped && holder.agent().has_resident_failed(local) => {
+                    Sighting { health: Health::LeftOut, ..it }
+                }
+                it => it,
+            };
+            let page =
+                slots.iter().enumerate().skip(page.saturating_mul(PAGE_PROCESSES)).take(PAGE_PROCESSES);
+            Answer::Sightings(page.map(look).collect())
         }
         Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
         Question::FailedNodes => Answer::Nodes(bits(holder.agent().failed_nodes())),
@@ -29,6 +36,7 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
         }
         Question::Suspension => Answer::Suspension(holder.suspension()),
         Question::HeardNodes(time) => Answer::Nodes(bits(holder.agent().nodes_heard_within(time))),
+        Question::IdleNodes => Answer::Nodes(bits(holder.agent().idle_nodes())),
         Question::For(process, _) => {
             if let Ok(local) = residents.binary_search(&process) {
                 holder.deliver(local, &encode(&Delivery::Question(message)));

@@ -56,6 +56,8 @@ pub enum Question {
     Suspension,
     /// Of which nodes have you had a sign of life within this time?
     HeardNodes(std::time::Duration),
+    /// Which nodes have no working rank?
+    IdleNodes,
 }
 
 /// What only a process's own engine knows.
@@ -161,6 +163,8 @@ pub enum Health {
     Gone,
     /// Its node does not answer, but another still hears it.
     Unreachable,
+    /// It is stopped, and the job has gone on without it.
+    LeftOut,
 }
 
 /// A collective that a process has started.

@@ -138,8 +138,7 @@ impl Client {
     fn new(departure: Departure, settings: &Settings, shape: Shape, respawns: usize) -> Result<Self> {
         let Departure { options, secret, terms } = departure;
         let ports = settings.ports.clone();
-        // A respawned process has an agent of its own, and applies from one more port.
-        let needed = shape.ranks() + shape.0.len() + 1 + 2 * respawns.min(shape.ranks());
+        let needed = 1 + crate::joining::ports_needed(&shape, respawns);
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
             "this machine needs {needed} ports; widen --ports"
