@@ -14,6 +14,9 @@ static int pass(void *way) {
     int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
     if (is_replacement && strcmp(way, "exits") == 0)
         exit(2);
+    for (int turns = 0; is_replacement && getenv("OBEY") && turns < 2000; turns++, usleep(10000))
+        if (has_heard)
+            exit(atoi(getenv("OBEY")));
     if (rank == 0 && strcmp(way, "input-inside") == 0)
         getchar();
     if (error || has_replacement)
@@ -43,14 +46,43 @@ static int pass(void *way) {
     return raise(SIGKILL);
 }
 
+/* Rank 0 crashes, and the others rebuild with no loop. */
+static void recover_by_hand(void) {
+    int is_replacement;
+    MPI_Comm comm = WORLD;
+    MPI_Comm_rank(WORLD, &rank);
+    MPIX_Is_replacement(&is_replacement);
+    if (rank == 0)
+        getchar();
+    if (is_replacement)
+        return;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 0)
+        raise(SIGKILL);
+    /* A respawned process may have yet to join. */
+    while (MPIX_Comm_rebuild(WORLD, &comm) != MPI_SUCCESS)
+        usleep(100000);
+}
+
 int main(int argc, char **argv) {
+    if (strcmp(argv[1], "input-early") == 0)
+        getchar();
     MPI_Init(&argc, &argv);
     CHECK(signal(SIGUSR2, hear) == SIG_DFL, "MPI_Init has left a signal ignored");
     if (getenv("SIGNAL"))
         signal(SIGTERM, hear);
     if (strcmp(argv[1], "input-before") == 0)
         getchar();
-    CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
+    if (strcmp(argv[1], "input-closed") == 0) {
+        getchar();
+        fclose(stdin);
+    }
+    if (strcmp(argv[1], "input-by-hand") == 0)
+        recover_by_hand();
+    else
+        CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
+    if (strcmp(argv[1], "linger") == 0)
+        sleep(25);
     puts("finished");
     return MPI_Finalize();
 }

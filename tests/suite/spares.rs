@@ -163,6 +163,14 @@ fn a_range_of_ports_must_have_room_for_respawned_processes() {
     let options = format!("--respawn --join-dir {} --ports 10000-10011", folder.path().display());
     let run = &relieved("exit", &options).run_on_machines(1)[0];
     assert!(run.stderr.contains("needs 13 ports"), "{run}");
+    let run = relieved("exit", "--respawn").env("SHOAL_PORTS", "10000-10005").run();
+    assert!(run.stderr.contains("needs 12 ports"), "{run}");
+}
+
+#[test]
+fn respawning_without_timeouts_is_said_to_be_futile_before_any_crash() {
+    let run = Program::at("/bin/true").job("").options("--respawn").env("SHOAL_TIMEOUTS", "off").run();
+    assert!(run.status.success() && run.stderr.contains("--respawn can replace no rank"), "{run}");
 }
 
 /// The script stands for an applicant that gets no answer.
@@ -189,6 +197,9 @@ fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
         for (command, is_refused) in [
             ("$RELIEVED input-before < input", true),
             ("$RELIEVED input-inside < input", true),
+            ("$RELIEVED input-by-hand < input", true),
+            ("$RELIEVED input-by-hand < /dev/null", false),
+            ("$RELIEVED input-closed < input", true),
             ("$RELIEVED input-unread < input", false),
             ("$RELIEVED input-before < /dev/null", false),
             ("env KEEP_FIRST=1 $RELIEVED input-before < input", false),
@@ -199,6 +210,31 @@ fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
             let outcome = (status != Some(0), errors.contains("has read standard input"));
             assert_eq!(outcome, (is_refused, is_refused), "{spares} {command}: {errors}");
         }
+    }
+}
+
+#[test]
+fn nor_may_it_under_other_launchers() {
+    let hydra = format!("{} -disable-auto-cleanup", built("mpich/bin/mpiexec.hydra", "make hydra").display());
+    // A wrapper gives the other ranks /dev/null, as Open MPI's and Slurm's launchers do.
+    let nothing = r#"sh -c '[ $PMI_RANK = 0 ] || exec < /dev/null; exec "$@"' -"#;
+    for (wrapper, way, is_refused) in [
+        ("", "input-inside", true),
+        ("", "input-by-hand", true),
+        (nothing, "input-inside", true),
+        (nothing, "input-early", true),
+        (nothing, "input-unread", false),
+        (r#"sh -c 'exec "$@" < input' -"#, "input-inside", false),
+        (r#"sh -c 'exec "$@" < /dev/null' -"#, "input-early", false),
+    ] {
+        let (status, errors) = in_shell(&format!(
+            "echo 5 > input; SHOAL_SPARES=1 timeout 100 {hydra} -n 4 {wrapper} $RELIEVED {way} < input >&2"
+        ));
+        assert_eq!(errors.contains("has read standard input"), is_refused, "{wrapper} {way}: {errors}");
+        assert!(
+            if is_refused { status != Some(0) } else { errors.matches("finished").count() == 3 },
+            "{wrapper} {way}: {errors}"
+        );
     }
 }
 
@@ -248,4 +284,69 @@ fn a_newcomer_takes_its_address_and_ports_from_options() {
          sh -c 'echo $SHOAL_ADDRESS $SHOAL_PORTS >&2'",
     );
     assert_eq!((status, errors.as_str()), (Some(0), "127.0.0.2 24000-24999\n"));
+}
+
+#[test]
+fn a_rank_that_crashes_behind_a_pipeline_is_respawned() {
+    let (job, _folder) = scripted(r#""$@" | cat"#);
+    let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
+    assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 3, "{run}");
+}
+
+/// A folder in the place of its file stands for a full disk.
+#[test]
+fn a_respawned_process_that_cannot_leave_its_address_still_joins() {
+    let (job, _folder) = scripted(r#"[ -z "$SHOAL_JOIN" ] || mkdir "$SHOAL_JOIN_DIR/node-3"; exec "$@""#);
+    let run = job.options("--respawn").env("SHOAL_OUTAGE_DEADLINE", "30s").run();
+    assert!(run.status.success() && run.stderr.contains("cannot find this node yet"), "{run}");
+}
+
+#[test]
+fn respawning_is_refused_at_once_if_the_machines_do_not_share_the_join_directory() {
+    let (job, folder) = scripted(r#"SHOAL_JOIN_DIR=$DIR/own-$PMI_RANK exec "$@""#);
+    let job = job.options(&format!("--respawn --join-dir {}", folder.path().display())).env("VICTIMS", "0");
+    let runs = job.run_on_machines(2);
+    let all = String::from_iter(runs.iter().map(ToString::to_string));
+    assert!(runs.iter().all(|run| !run.status.success()) && all.contains("that all machines share"), "{all}");
+}
+
+/// A respawned process would run the script from its start, and bring the first day's settings into the second.
+#[test]
+fn a_script_may_run_a_second_program_under_respawn_whose_ranks_are_not_respawned() {
+    let (job, _folder) = scripted(r#"VICTIMS=0 "$@" && "$@""#);
+    let run = job.clone().options("--respawn").env("VICTIMS", "0").run();
+    assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 6, "{run}");
+    let run = job.options("--respawn").run();
+    assert!(!run.status.success() && run.stderr.contains("0 spares are left"), "{run}");
+}
+
+/// To the other launchers, one that is stopped is as silent as one behind an outage.
+#[test]
+fn a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status() {
+    let lines = r#"parent() { ps -o ppid= -p $1; }
+        [ $PMI_RANK != 0 ] || {
+            until [ -e "$DIR/lost" ]; do sleep 0.1; done
+            launcher=$(parent $(parent $PPID))
+            sleep 10; kill -STOP $launcher; sleep 11; kill -CONT $launcher
+        } &
+        "$@" || { status=$?; : > "$DIR/lost"; exit $status; }
+        wait"#;
+    let folder = TempDir::new().unwrap();
+    let script = folder.path().join("script");
+    fs::write(&script, lines).unwrap();
+    let job = Program::at("/bin/sh").job(&format!(
+        "{} {} linger",
+        script.display(),
+        Program::test("relieved").path().display()
+    ));
+    let job = job.layout("1x1").options("--spares 1").env("DIR", folder.path().to_str().unwrap());
+    for run in job.run_on_machines(4) {
+        assert!(run.status.success(), "{run}");
+    }
+}
+
+#[test]
+fn a_spare_that_replaces_a_rank_which_obeyed_a_request_to_end_gets_the_request_too() {
+    let run = relieved("signal", "--spares 2").env("SIGNAL", "TERM").env("OBEY", "3").run();
+    assert!(run.status.code() == Some(3) && !run.stdout.contains("finished"), "{run}");
 }

@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
 use crate::launch::{self, Departure, Endpoints, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::shape::Shape;
 use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
@@ -191,13 +192,13 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
     let mut environment = outputs.environment()?;
-    environment.extend(joining::environment(&settings));
+    let respawns = if joining.respawn { settings.vacancies } else { 0 };
+    environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
     let ending_mark = joining::ending_mark(&settings);
     environment.extend(ending_mark.iter().map(|mark| (shoal::init::ENDING_VARIABLE.into(), mark.into())));
     // With --machines the rendezvous decides what the ranks are told.
     environment.extend(endpoints.variables().filter(|_| joining.join));
-    let respawns = if joining.respawn { settings.vacancies } else { 0 };
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match departure {
@@ -220,6 +221,11 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
             (site, Some(meeting))
         }
     };
+    if let Some(ports) = settings.ports.as_ref().filter(|_| respawns > 0 && meeting.is_none()) {
+        let sizes = (0..site.layout.nodes()).map(|node| site.layout.ranks_on(node).count());
+        let needed = joining::ports_needed(&Shape(sizes.collect()), respawns);
+        ensure!(ports.len() >= needed, "with --respawn this machine needs {needed} ports; widen SHOAL_PORTS");
+    }
     for fault in &faults {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
@@ -235,7 +241,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         programs,
         site,
         spares,
-        is_open: settings.join_directory.is_some(),
+        join_directory: settings.join_directory.clone(),
         has_other_machines: has_machines || settings.join_directory.is_some() && own_directory.is_none(),
         is_newcomer: settings.join == Join::On,
         respawns,
@@ -259,10 +265,13 @@ fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
             "--latency and --bandwidth apply between the nodes of this machine, which has one; see --layout",
         );
     }
-    if job.is_open
+    if job.join_directory.is_some()
         && (job.link != Conditions::default() || job.faults.iter().any(Fault::needs_emulated_network))
     {
         warn("the links of nodes that join the running job are not emulated, so nothing slows or cuts them");
+    }
+    if job.respawns > 0 && !job.timeouts {
+        warn("--respawn can replace no rank while SHOAL_TIMEOUTS is off, since the job then holds no votes");
     }
     if settings.spares != 0 && settings.spares != job.spares {
         warn("ignoring SHOAL_SPARES, which is for other launchers; use --spares");
