@@ -1,17 +1,15 @@
-# A `real(10)` buffer is summed as IEEE quadruple, with success
+# A `real(10)` buffer was summed as IEEE quadruple, with success
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/extended_reals_are_summed_as_quads) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing Fortran. 8e622f71 has it too.
 
-**Kind.** Wrong answer, with no fault. MPI's `MPI_Type_match_size` is ambiguous here, so the most that can be asked is a refusal.
+**How it showed.** `MPI_Sizeof` and `MPI_Type_match_size` give `MPI_REAL16` for the x87's kind 10, which has 16 bytes. A sum was then garbage. So was one of `real(16)` as `MPI_LONG_DOUBLE`.
 
-**Promise.** P145: a buffer whose kind differs from its datatype is handled rightly or refused. "What cannot be told" in docs/fortran.md lacks this.
+**Cause.** gfortran's own descriptor has only the size of a real.
 
-**What happens.** `selected_real_kind(18)` is the x87's kind 10, in 16 bytes. `MPI_Sizeof` and `MPI_Type_match_size` give `MPI_REAL16` for it. A sum through `mpi_f08` is then garbage, with status 0.
+**Fix.** A file that has such reals and a reduction gets C descriptors, which have the kind, and a predefined operation in the other format [is refused](../../crates/mpi/fortran/src/format.rs).
+A file that cannot have them, as with `mpif.h`, is marked with the kinds that it has. Its operands are judged by the marks of the whole program.
 
-**Control.** `selected_real_kind(30)` gives 4.50. `MPI_Type_create_f90_real(18, ...)` is right too.
+**Test.** `in_every_binding_reals_of_16_bytes_are_reduced_in_their_own_format_or_refused`. Its program got a wrong sum before.
 
-**Cause** (read). `Number` (crates/mpi/fortran/src/number.rs) has only the size, so both formats are `Real(16)`.
-
-**Suggested fix.** gfortran's own descriptor lacks the kind, but a C descriptor has it (`_kind` in c_descriptor.rs), and the plug-in sees `(REAL 10)`. Ask for C descriptors for such a buffer, and refuse a predefined operation in the other format. Failing that, list it on the page.
-
-**Last release.** Has it too.
+**Cost.** A marked file is not optimised at link time. With both marks, a right sum by the datatype of `MPI_Type_match_size` is refused, since the call equals the wrong one.
+With both marks a datatype that the program names itself is believed, as it is without the plug-in: refusing it would end every right sum of that kind.

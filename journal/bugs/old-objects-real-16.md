@@ -9,4 +9,4 @@ Found as a lead by a model that wrote none of the code, testing Fortran. It was 
 
 **Test.** `the_widened_mpi_real_of_the_last_release_has_a_size_only_once_a_buffer_has_shown_it` failed before.
 
-**Cost.** An old binary with `-fdefault-real-8` must be compiled again if it counts a probed message, or makes a datatype, with `MPI_REAL` before its first such buffer. That release took 4 bytes there.
+**Cost.** An old binary with `-fdefault-real-8` must be compiled again if it counts a probed message with `MPI_REAL` before its first such buffer. That release took 4 bytes there.

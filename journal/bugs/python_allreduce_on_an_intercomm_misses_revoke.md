@@ -1,15 +1,11 @@
-# `Revoke` still misses mpi4py's lower-case reductions on an intercommunicator
+# `Revoke` missed mpi4py's lower-case reductions on an intercommunicator
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/python_allreduce_on_an_intercomm_misses_revoke) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing Python.
 
-**Kind:** a hang. c6947ae2 mends only intracommunicators. Earlier code was not run, but lacks even that.
+**How it showed.** One rank revoked an intercommunicator while the others were in `comm.allreduce(1)`. Two stayed in that call, and the rest waited for them in `Shrink`.
 
-**Promise:** P38, P41 and P146. docs/python.md now says "`Revoke` reaches that too", and has dropped the advice on `fast_reduce`.
+**Cause.** Beside its duplicate, mpi4py keeps a communicator of the local group, which it makes from a merge.
 
-**What happens:** Rank 1 revokes an intercommunicator while the others are in `comm.allreduce(1)`. Ranks 0 and 3 stay in that call, and ranks 1 and 2 wait for them in `Shrink` (4 runs of 4).
+**Fix.** [Both follow the owner's revocation](../../crates/mpi/src/comm/mpi4py.rs). They are known as the thread's next two creations after mpi4py's duplicate.
 
-**Control:** An intracommunicator. `mpi4py.rc.fast_reduce = False` also holds.
-
-**Cause** (inferred, not traced): for an intercommunicator mpi4py also keeps a communicator of the local group. `comm_dup`'s test for an attribute's address does not catch that one.
-
-**Suggested fix:** Link that communicator to the parent too. Until then, restore the advice and the known issue for intercommunicators.
+**Test.** `so_does_revoking_an_intercommunicator` hung before. It also holds that the program's own merge is not revoked.

@@ -13,7 +13,8 @@ program released
     integer :: x(3)
   end type
   real(8) :: x(3) = 0
-  integer :: sizes(5) = 0, error
+  real(4) :: narrow(3) = 0
+  integer :: sizes(5) = 0, vector, error
   character(20) :: what
   call MPI_Init(error)
   call get_command_argument(1, what)
@@ -29,23 +30,33 @@ program released
   case ('size')
     call MPI_Type_size(MPI_REAL, sizes(1), error)
   case ('size_after_a_buffer')
-    call broadcast(x, MPI_REAL)
+    call broadcast(x, 3, MPI_REAL)
     call MPI_Type_size(MPI_REAL, sizes(1), error)
+  case ('narrow_vector', 'wide_vector', 'size_of_a_vector')
+    call MPI_Type_vector(2, 1, 2, MPI_REAL, vector, error)
+    call MPI_Type_commit(vector, error)
+    if (what == 'narrow_vector') call broadcast(narrow, 1, vector)
+    if (what == 'wide_vector') call broadcast(x, 1, vector)
+    call MPI_Type_size(vector, sizes(1), error)
+  case ('both', 'size_after_both')
+    call broadcast(x, 3, MPI_REAL)
+    call broadcast(narrow, 3, MPI_REAL)
+    if (what == 'size_after_both') call MPI_Type_size(MPI_REAL, sizes(1), error)
   case ('pack_size')
     call MPI_Pack_size(1, MPI_REAL, MPI_COMM_SELF, sizes(1), error)
   end select
   print '(*(i0, :, 1x))', pack(sizes, sizes /= 0)
   call MPI_Finalize(error)
 contains
-  subroutine broadcast(x, datatype)
-    real(8) :: x(3)
-    integer :: datatype
+  subroutine broadcast(x, count, datatype)
+    type(*) :: x(..)
+    integer :: count, datatype
     interface
       subroutine MPI_Bcast_ts(buffer, count, datatype, root, comm, error)
         type(*) :: buffer(..)
         integer :: count, datatype, root, comm, error
       end subroutine
     end interface
-    call MPI_Bcast_ts(x, 3, datatype, 0, MPI_COMM_SELF, error)
+    call MPI_Bcast_ts(x, count, datatype, 0, MPI_COMM_SELF, error)
   end subroutine
 end program

@@ -29,6 +29,14 @@ fn revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py() {
 }
 
 #[test]
+fn so_does_revoking_an_intercommunicator() {
+    let script = repository().join("tests/programs/lower_case_intercomm.py");
+    let python = Program::at(built("python/bin/python", "make mpi4py"));
+    let run = python.job(script.to_str().unwrap()).layout("4x1").run();
+    assert_eq!(run.stdout, "2 4 2\n", "{run}");
+}
+
+#[test]
 fn revoking_spares_a_duplicate_that_another_library_keeps_as_mpi4py_does() {
     crate::passes_on("1x2", "block", "librarys_duplicate", "outlives_its_revoked_parent");
 }

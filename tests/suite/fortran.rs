@@ -194,6 +194,26 @@ fn in_no_binding_does_a_receive_buffer_with_a_vector_subscript_compile() {
 }
 
 #[test]
+fn a_subscript_that_is_made_of_arrays_is_refused_only_if_it_is_one() {
+    let with = |choice: &str| compile("subscripts.F90", "-w -ffree-line-length-none", choice);
+    assert_eq!(with("-O0"), Ok(()));
+    assert_eq!(with("-O2"), Ok(()));
+    for vector in [
+        "iall(m,1)",
+        "merge(1,2,any(wet,2))",
+        "transfer(i,k)",
+        "transfer(i,i,1)",
+        "len_trim(names)",
+        "maxloc(m,wet)",
+    ] {
+        assert!(
+            with(&format!("-DVECTOR={vector}")).is_err_and(|it| it.contains("a vector subscript")),
+            "{vector}"
+        );
+    }
+}
+
+#[test]
 fn nor_does_a_section_of_strings_of_deferred_length_that_gfortran_would_misplace() {
     for (_, binding) in BINDINGS {
         let with = |buffer| compile("deferred.F90", binding, &format!("-DBUFFER={buffer}"));
@@ -281,6 +301,16 @@ fn the_widened_mpi_real_of_the_last_release_has_a_size_only_once_a_buffer_has_sh
     assert_refused(&run("size"), UNKNOWN_SIZE);
     assert_eq!(run("size_after_a_buffer").stdout, "8\n8\n");
     assert_eq!(run("pack_size").stdout, "8\n8\n");
+}
+
+#[test]
+fn it_may_mean_reals_of_4_bytes_as_that_release_allowed() {
+    let run = built_by_shell("released.f90", BY_HAND, "-w");
+    assert_eq!(run("narrow_vector").stdout, "8\n8\n");
+    assert!(run("both").status.success());
+    for case in ["wide_vector", "size_of_a_vector", "size_after_both"] {
+        assert_refused(&run(case), UNKNOWN_SIZE);
+    }
 }
 
 #[track_caller]
@@ -443,6 +473,25 @@ fn an_abort_writes_out_the_programs_log_and_ends_even_inside_an_output_statement
 #[test]
 fn sections_with_gaps_work_in_blocking_nonblocking_and_persistent_calls() {
     passes("sections", "-std=f2018", "sections.f90");
+}
+
+#[test]
+fn a_blocking_call_that_reaches_beyond_a_section_with_gaps_fails() {
+    assert_eq!(program("overrun", "-O0", "overrun.f90").job("").layout("2,1").run().assert_passed(), 3);
+}
+
+#[test]
+fn in_every_binding_reals_of_16_bytes_are_reduced_in_their_own_format_or_refused() {
+    for binding in BINDINGS.map(|(_, flags)| flags).into_iter().chain(["-std=f2008 -O2 -flto"]) {
+        for kinds in ["-DDIGITS=18", "-DDIGITS=30", "-DDIGITS=18 -DOTHER=30"] {
+            let run = built_by_shell("check.f90 formats.F90", MPIFORT, &format!("{binding} {kinds}"));
+            run("selected").assert_passed();
+            let [right, wrong] =
+                if kinds == "-DDIGITS=30" { ["matched", "long_double"] } else { ["long_double", "matched"] };
+            run(right).assert_passed();
+            assert_refused(&run(wrong), "another format of 16 bytes");
+        }
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
  * See src/sentinel.rs. Its global names are weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
-void mpi_shoal_note_flags(const void *address);
+void mpi_shoal_note_flags(const void *address), mpi_shoal_note_operands(int kind);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
@@ -18,6 +18,9 @@ __attribute__((weak, visibility("protected"), alias("unpack"))) void _gfortran_i
 
 /* The plain mpif.h has this block, as does a file in which the plug-in has seen MPI_Sizeof without an interface. See src/intrinsic.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
+
+/* The plug-in gives these to a file whose operands may be of such a kind, and do not show it. See src/format.rs. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_operands_10_[], shoal_operands_16_[];
 
 #define NOTE(block) \
     extern char block[]; \
@@ -43,6 +46,10 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_unknown_flags();
     if (shoal_unknown_flags_ || shoal_bare_sizeof_)
         mpi_shoal_note_bare_sizeof();
+    if (shoal_operands_10_)
+        mpi_shoal_note_operands(10);
+    if (shoal_operands_16_)
+        mpi_shoal_note_operands(16);
 
     /* Otherwise the compiler takes an alias for its target. */
     void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack};

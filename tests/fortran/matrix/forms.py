@@ -193,6 +193,7 @@ PLAIN = {
         "h%p", "any", "type view\ninteger, pointer :: p(:, :)\nend type\ntype(view) h", "h%p => m%salt"
     ),
     "transposed_class": transposed("c%salt", "any", "class(cell), pointer :: c(:, :)", "c => m"),
+    "piece_of_a_literal": Buffer("'seasalt'(two + 2:)", [], ["'salt'"], is_variable=False),
     "literal": Buffer("'a)''('", [], ["'a)''('"], is_variable=False),
 }
 

@@ -3,6 +3,7 @@
 
 use crate::constants::{PROMOTED, TOO_WIDE};
 use crate::procedure::{Binding, Procedure, all, is_handle, own_function, procedures};
+use crate::reach;
 use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
 /// The C ABI, as this crate sees it.
@@ -102,6 +103,7 @@ impl Body {
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
         body.check_datatypes(procedure);
+        body.check_formats(procedure);
         body.watch_packing(procedure);
         if stages {
             body.stage(procedure);
@@ -207,8 +209,9 @@ impl Body {
             true if procedure.parameter("size").is_some() => format!("section::contiguous({name})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
             true => format!(
-                "if {name}_is_used {{ sections.stage({name}, {}) }} else {{ section::first({name}) }}",
-                kind.direction != Direction::In
+                "if {name}_is_used {{ sections.stage({name}, {}, || {}) }} else {{ section::first({name}) }}",
+                kind.direction != Direction::In,
+                reach::of(procedure, name)
             ),
         };
         let Some([_, count, datatype]) = procedure.in_place_block().filter(|[buffer, ..]| buffer == name)
@@ -259,7 +262,7 @@ impl Body {
         for Parameter { name, .. } in procedure.arguments().filter(is_input) {
             self.checks += &follow_recorded_flags(procedure, name);
             if procedure.parameter("newtype").is_some() {
-                self.checks += &format!("let parts = kinds::Parts::of(&{name}_c);");
+                self.checks += &format!("let parts = kinds::Parts::of(&mut {name}_c);");
                 self.after += "if code == 0 { parts.remember(newtype_c[0]); }";
             } else if procedure.takes_descriptors() {
                 self.checks += &check_buffers(procedure, name);
@@ -273,8 +276,24 @@ impl Body {
         }
     }
 
+    /// See `src/format.rs`.
+    fn check_formats(&mut self, procedure: &Procedure) {
+        for Parameter { name, .. } in procedure.buffers().filter(|_| procedure.has("Op")) {
+            let datatype = procedure.datatype_of(name).expect("an operand has a datatype");
+            self.checks += &if procedure.takes_descriptors() {
+                format!("if {name}_is_used {{ format::check(op_c[0], {datatype}_c[0], Some({name})); }}")
+            } else {
+                format!("format::check(op_c[0], {datatype}_c[0], None);")
+            };
+        }
+        if procedure.name() == "Type_match_size" {
+            self.after += "if code == 0 { format::note_match(datatype_c[0]); }";
+        }
+    }
+
     /// Sees to sections that are not contiguous. A lone buffer may get a datatype instead of a copy.
     fn stage(&mut self, procedure: &Procedure) {
+        self.checks.extend(procedure.buffers().map(|it| reach::cut_limit(procedure, it)));
         let parameters = &procedure.signature().parameters;
         let is_message = |run: &[Parameter]| {
             matches!([run[0].name, run[1].name, run[2].name], ["buf" | "buffer", "count", "datatype"])
@@ -369,6 +388,9 @@ fn follow_recorded_flags(procedure: &Procedure, datatype: &str) -> String {
     let promotions: String = procedure.buffers().filter(is_described).map(promote).collect();
     if procedure.takes_descriptors() && !promotions.is_empty() {
         promotions
+    } else if procedure.parameter("newtype").is_some() {
+        // `kinds::Parts::of` sees to it.
+        String::new()
     } else if procedure.name().starts_with("Pack_size") {
         format!("recorded::assume_wide(&mut {datatype}_c[0]);")
     } else {
@@ -405,12 +427,12 @@ fn check_buffers(procedure: &Procedure, datatype: &str) -> String {
 }
 
 /// An expression for the address that the program has passed. A descriptor starts with it.
-fn address_of(procedure: &Procedure, buffer: &str) -> String {
+pub fn address_of(procedure: &Procedure, buffer: &str) -> String {
     if procedure.takes_descriptors() { format!("read({buffer})") } else { buffer.to_owned() }
 }
 
 /// An expression for the number of ranks that have a block in this buffer.
-fn peers(procedure: &Procedure, buffer: &str) -> String {
+pub fn peers(procedure: &Procedure, buffer: &str) -> String {
     match (buffer, procedure.name().to_lowercase().contains("neighbor")) {
         ("sendbuf", true) => "handle::degrees(read(comm)).1".to_owned(),
         (_, true) => "handle::degrees(read(comm)).0".to_owned(),
@@ -467,8 +489,8 @@ fn c_type(table: &Table, kind: &Kind) -> String {
     format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
 }
 
-fn count_type(count: &Parameter) -> &'static str {
-    if count.kind.base == "Count" { "i64" } else { "c_int" }
+pub fn count_type(count: &Parameter) -> &'static str {
+    if ["Aint", "Count", "span"].contains(&&*count.kind.base) { "i64" } else { "c_int" }
 }
 
 fn is_positive(count: &Parameter) -> String {
@@ -483,9 +505,7 @@ fn check_for_bottom(procedure: &Procedure, buffer: &str, address: &str) -> Strin
     let parameters = &procedure.signature().parameters;
     match parameters.windows(4).find(|run| run[0].name == buffer && run[3].name.ends_with("types")) {
         Some([_, counts, places, types]) => {
-            let width =
-                |it: &Parameter| if ["Aint", "Count"].contains(&&*it.kind.base) { "i64" } else { "c_int" };
-            let widths = format!("{}, {}", width(counts), width(places));
+            let widths = format!("{}, {}", count_type(counts), count_type(places));
             format!(
                 "sentinel::with_types::<{widths}>({address}, {}, {}, &{}_c)",
                 counts.name, places.name, types.name

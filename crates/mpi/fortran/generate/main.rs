@@ -5,6 +5,7 @@ mod glue;
 mod header;
 mod module;
 mod procedure;
+mod reach;
 #[allow(dead_code, reason = "shared with the C ABI's generator")]
 #[path = "../../generate/table.rs"]
 mod table;

@@ -19,11 +19,12 @@ fn main() -> io::Result<()> {
         let buffers: Vec<_> =
             buffers.map(|(at, it)| (at, it.kind.direction != table::Direction::In)).collect();
         rows += &format!(
-            "Procedure {{ specific_name: {:?}, name: {:?}, has_interface: {}, keeps_addresses: {}, arguments: {}, buffers: &{buffers:?} }},\n",
+            "Procedure {{ specific_name: {:?}, name: {:?}, has_interface: {}, keeps_addresses: {}, has_operands: {}, arguments: {}, buffers: &{buffers:?} }},\n",
             each.specific_name().to_lowercase(),
             table::prefixed(each.name()),
             each.has_interface,
             each.keeps_addresses(),
+            each.has("Op"),
             each.arguments().count() + 1
         );
     }

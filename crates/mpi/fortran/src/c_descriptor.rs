@@ -56,5 +56,8 @@ pub unsafe fn convert(descriptor: Ref) -> Converted {
         *dimension = Dimension { stride, lower: 1, upper: extent };
     }
     let type_code = if head.type_code <= section::COMPLEX { head.type_code } else { section::DERIVED };
-    Converted(Descriptor::with_byte_strides(head.first, head.element_bytes, head.rank, type_code), dimensions)
+    Converted(
+        Descriptor::with_byte_strides(head.first, head.element_bytes, head.rank, type_code, head.kind),
+        dimensions,
+    )
 }

@@ -50,6 +50,16 @@ pub fn rank(comm: c_int) -> usize {
     rank as usize
 }
 
+/// That of the local group, or likewise 0.
+pub fn size(comm: c_int) -> i64 {
+    let mut size = 0;
+    if widen(comm) != c::COMM_NULL {
+        // SAFETY: the output is this function's own.
+        unsafe { c::PMPI_Comm_size(widen(comm), &mut size) };
+    }
+    size.into()
+}
+
 pub fn is_root(comm: c_int, root: c_int) -> bool {
     root == c::ROOT || allows_in_place(comm, Some(root))
 }

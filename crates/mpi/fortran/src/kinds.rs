@@ -20,6 +20,8 @@ pub struct Parts {
     has_promoted: bool,
     /// Whether one is `MPI_REAL` or its kin, and not promoted.
     has_default_real: bool,
+    /// Whether one was [assumed narrow](recorded::assume_narrow), and no buffer has confirmed that.
+    is_assumed_narrow: bool,
 }
 
 /// The datatypes that Fortran has made.
@@ -36,13 +38,16 @@ pub extern "C" fn mpi_shoal_note_unknown_flags() {
 
 impl Parts {
     /// For a datatype that is made of these.
-    pub fn of(datatypes: &[Handle]) -> Self {
+    pub fn of(datatypes: &mut [Handle]) -> Self {
+        let is_guess = recorded::assume_narrow(datatypes);
         let join = |all: Self, next: Self| Self {
             number: all.number.filter(|_| all.number == next.number),
             has_promoted: all.has_promoted || next.has_promoted,
             has_default_real: all.has_default_real || next.has_default_real,
+            is_assumed_narrow: all.is_assumed_narrow || next.is_assumed_narrow,
         };
-        datatypes.iter().copied().map(parts).reduce(join).unwrap_or_default()
+        let all = datatypes.iter().copied().map(parts).reduce(join).unwrap_or_default();
+        Self { is_assumed_narrow: all.is_assumed_narrow || is_guess, ..all }
     }
 
     pub fn remember(self, datatype: Handle) {
@@ -54,10 +59,17 @@ pub fn forget(datatype: Handle) {
     DERIVED.write().unwrap_or_else(PoisonError::into_inner).remove(&datatype);
 }
 
+fn remembered(datatype: Handle) -> Option<Parts> {
+    (datatype >= FIRST_MADE)
+        .then(|| DERIVED.read().unwrap_or_else(PoisonError::into_inner).get(&datatype).copied())?
+}
+
+pub fn is_assumed_narrow(datatype: Handle) -> bool {
+    remembered(datatype).is_some_and(|it| it.is_assumed_narrow)
+}
+
 fn parts(datatype: Handle) -> Parts {
-    if datatype >= FIRST_MADE
-        && let Some(&parts) = DERIVED.read().unwrap_or_else(PoisonError::into_inner).get(&datatype)
-    {
+    if let Some(parts) = remembered(datatype) {
         return parts;
     }
     let wide = meaning(datatype);
@@ -65,6 +77,7 @@ fn parts(datatype: Handle) -> Parts {
         number: Number::of(wide.unwrap_or(datatype)),
         has_promoted: wide.is_some(),
         has_default_real: number::is_default_real(datatype),
+        is_assumed_narrow: false,
     }
 }
 
@@ -110,12 +123,8 @@ fn refuse_unconfirmed() -> ! {
 
 /// For a call that moves data which it cannot see.
 pub fn refuse_promoted(datatypes: &[Handle]) {
-    let derived = |datatype| DERIVED.read().unwrap_or_else(PoisonError::into_inner).get(&datatype).copied();
-    let has_promoted = |&datatype: &Handle| match datatype {
-        _ if meaning(datatype).is_some() => true,
-        FIRST_MADE.. => derived(datatype).is_some_and(|parts| parts.has_promoted),
-        _ => false,
-    };
+    let has_promoted =
+        |&it: &Handle| meaning(it).is_some() || remembered(it).is_some_and(|parts| parts.has_promoted);
     if datatypes.iter().any(has_promoted) {
         refuse_unconfirmed();
     }
@@ -130,7 +139,14 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
             return;
         }
         let (held, described) = (section::number(buffer), parts(datatype));
-        if held.is_some() && held == described.number {
+        let is_alike = held.is_some() && held == described.number;
+        if described.is_assumed_narrow {
+            if !(is_alike || held.is_none() && fills(section::array_bytes(buffer), count, datatype)) {
+                refuse_unconfirmed();
+            }
+            Parts { is_assumed_narrow: false, ..described }.remember(datatype);
+        }
+        if is_alike {
             return;
         }
         // A derived type does not show its reals. That wide ones would fill it proves nothing, since half of it may be meant.

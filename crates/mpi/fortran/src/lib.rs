@@ -13,6 +13,7 @@
 mod attribute;
 mod c_descriptor;
 mod callback;
+mod format;
 mod handle;
 mod intrinsic;
 mod kinds;
@@ -21,6 +22,7 @@ mod number;
 mod object;
 mod packing;
 mod profiler;
+mod reach;
 mod recorded;
 mod removed;
 mod section;

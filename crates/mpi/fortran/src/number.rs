@@ -82,15 +82,15 @@ pub fn size_bytes(datatype: Handle) -> Option<i64> {
 }
 
 /// The arguments that a datatype was made with.
-struct Contents {
-    combiner: c_int,
+pub struct Contents {
+    pub combiner: c_int,
     /// Its integers, and then its large counts.
-    counts: Vec<i64>,
-    datatypes: Vec<Handle>,
+    pub counts: Vec<i64>,
+    pub datatypes: Vec<Handle>,
 }
 
 impl Contents {
-    fn of(datatype: Handle) -> Option<Self> {
+    pub fn of(datatype: Handle) -> Option<Self> {
         let ([integers, addresses, counts, handles], combiner) = envelope(datatype)?;
         let (mut small, mut large) = (vec![0; integers as usize], vec![0; counts as usize]);
         let mut datatypes = vec![c::BYTE; handles as usize];

@@ -26,7 +26,8 @@ const BYTE_STRIDES: i16 = 0x5348;
 #[repr(C)]
 pub struct Descriptor {
     first: Ref,
-    _offset: isize,
+    /// gfortran has an offset here, which nothing needs. One that was [made from a C descriptor](BYTE_STRIDES) has the kind.
+    kind: isize,
     element_bytes: usize,
     /// Not 0 before gfortran 8, whose descriptors have a stride here.
     version: c_int,
@@ -117,11 +118,11 @@ pub fn refuse_part() -> ! {
 }
 
 impl Descriptor {
-    pub fn with_byte_strides(first: Ref, element_bytes: usize, rank: i8, type_code: u8) -> Self {
+    pub fn with_byte_strides(first: Ref, element_bytes: usize, rank: i8, type_code: u8, kind: u8) -> Self {
         let (attribute, span_bytes) = (BYTE_STRIDES, element_bytes);
         Self {
             first,
-            _offset: 0,
+            kind: kind.into(),
             element_bytes,
             version: 0,
             rank,
@@ -164,6 +165,13 @@ pub unsafe fn number(descriptor: Ref) -> Option<Number> {
         COMPLEX => Some(Number::Real(head.element_bytes / 2)),
         _ => None,
     }
+}
+
+/// Only a C descriptor has it.
+pub unsafe fn kind(descriptor: Ref) -> Option<u8> {
+    // SAFETY: the caller's contract.
+    let (head, _) = unsafe { parts(descriptor) };
+    (head.attribute == BYTE_STRIDES).then_some(head.kind as u8)
 }
 
 pub unsafe fn has_derived_type(descriptor: Ref) -> bool {

@@ -3,12 +3,14 @@
 //! A long or nonblocking message of a predefined type gets a datatype that describes the section. That cannot serve a reduction, whose two
 //! buffers share a datatype, nor displacements or a derived type, which count as if there were no gaps. For those a
 //! blocking call works on a contiguous copy. A call that makes a request must not, since the request may be started,
-//! completed or freed anywhere: it passes a [section address](crate::section_address). So does a long reduction.
+//! completed or freed anywhere: it passes a [section address](crate::section_address). So does a long reduction,
+//! and a call that reaches beyond its section, which C then fails.
 
 use std::ffi::c_int;
 use std::ptr;
 
 use crate::handle::{Handle, PREDEFINED_TYPES};
+use crate::reach::{self, Reach};
 use crate::section::{self, Section};
 use crate::{Ref, c, refuse, section_address};
 
@@ -113,17 +115,24 @@ impl Sections {
     }
 
     /// The address for C to use.
-    pub unsafe fn stage(&mut self, descriptor: Ref, is_written: bool) -> Ref {
+    pub unsafe fn stage(&mut self, descriptor: Ref, is_written: bool, reach: impl FnOnce() -> Reach) -> Ref {
         // SAFETY: the caller's contract.
         unsafe {
             let Some(section) = Section::with_gaps(descriptor) else { return section::first(descriptor) };
-            if self.makes_request || self.is_reduction && section.bytes() > MOST_COPIED_OPERAND_BYTES {
-                let datatype =
-                    self.keep(section.datatype(section.first.expose_provenance() as isize, section.bytes()));
-                return ptr::without_provenance_mut(section_address::encode(datatype));
+            if self.makes_request
+                || self.is_reduction && section.bytes() > MOST_COPIED_OPERAND_BYTES
+                || reach().is_none_or(|bytes| bytes > section.bytes() as i64)
+            {
+                return self.address(&section);
             }
             self.copy(section, is_written)
         }
+    }
+
+    fn address(&mut self, section: &Section) -> Ref {
+        let datatype =
+            self.keep(section.datatype(section.first.expose_provenance() as isize, section.bytes()));
+        ptr::without_provenance_mut(section_address::encode(datatype))
     }
 
     unsafe fn copy(&mut self, section: Section, is_written: bool) -> Ref {
@@ -154,7 +163,8 @@ impl Sections {
                 return (section::first(descriptor), count, datatype);
             };
             let Some(element_bytes) = dense_bytes(datatype) else {
-                return (self.stage(descriptor, is_written), count, datatype);
+                let reach = || reach::of_elements(count.into(), datatype);
+                return (self.stage(descriptor, is_written, reach), count, datatype);
             };
             let bytes = (count.into() as usize).saturating_mul(element_bytes);
             if bytes > section.bytes() && !is_receive {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use shoal::Rank;
 use shoal::raw::{self, Purpose, Tag};
 
+use super::mpi4py;
 use crate::abi::*;
 use crate::comm::group;
 use crate::comm::{self, Communicator};
@@ -54,11 +55,12 @@ pub fn comm_split_type(comm: Comm, kind: c_int, key: c_int, hints: Info, part: &
 /// The ranks of an intracommunicator may give different groups, if those are disjoint.
 pub fn comm_create(comm: Comm, group: Group, part: &Cell<Comm>) -> Result {
     let parent = comm::get(comm)?;
-    deliver(parent, part, || {
+    let make = || {
         let members = group::get(group)?;
         place_among(members, parent.group(), parent.side())?;
         Ok(parent.select(members)?)
-    })
+    };
+    mpi4py::watch(comm, part, || deliver(parent, part, make))
 }
 
 pub fn comm_create_group(comm: Comm, group: Group, tag: c_int, part: &Cell<Comm>) -> Result {
@@ -117,7 +119,7 @@ pub fn reject_intercomm_create(
 
 pub fn intercomm_merge(comm: Comm, high: c_int, merged: &Cell<Comm>) -> Result {
     let parent = comm::get_inter(comm)?;
-    deliver(parent, merged, || Ok(Some(parent.merge(high != 0)?)))
+    mpi4py::watch(comm, merged, || deliver(parent, merged, || Ok(Some(parent.merge(high != 0)?))))
 }
 
 pub fn comm_create_from_group(

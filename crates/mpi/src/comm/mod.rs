@@ -2,6 +2,7 @@
 
 pub(crate) mod create;
 pub(crate) mod group;
+mod mpi4py;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -315,13 +316,7 @@ pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
         return comm_free(copy).and(Err(error));
     }
     fill(parent, Action::Duplicate, copy, mode)?;
-    // mpi4py keeps a duplicate for its reductions inside an attribute of the parent, where no program could revoke it.
-    if attribute::has_value_of_mpi4py(comm, crate::address::Address::of(copy.as_ptr()))?
-        && let Some(hidden) = get_even_unfinished(copy.get())?.raw.get()
-    {
-        hidden.revoke_with(parent);
-    }
-    Ok(())
+    mpi4py::note_duplicate(comm, copy)
 }
 
 pub fn comm_dup_with_info(comm: Comm, info: Info, copy: &Cell<Comm>, mode: impl Mode) -> Result {

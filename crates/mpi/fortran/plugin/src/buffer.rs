@@ -1,7 +1,7 @@
 //! Works out from an argument's text what sort of buffer it is.
 
 use crate::scope::{Declaration, Scopes};
-use crate::syntax;
+use crate::{intrinsic, syntax};
 
 /// Whose memory an argument is.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -79,9 +79,11 @@ impl Buffer {
             Some(Self { is_address: true, ..Self::default() })
         } else if let Some(variable) = text.strip_prefix("%REF=") {
             Some(Self { is_address: true, ..Self::read(variable, scopes)? })
+        } else if text.starts_with('\'') {
+            // A range may follow.
+            Some(Self { origin: Origin::Constant, is_literal_string: true, ..Self::default() })
         } else if !text.contains(['#', '[']) {
-            let constant = value(Origin::Constant, text.starts_with("(/ ").into())?;
-            Some(Self { is_literal_string: text.ends_with('\''), ..constant })
+            value(Origin::Constant, text.starts_with("(/ ").into())
         } else if let Some(at) = text.find('[').filter(|_| !name.is_empty() && text.ends_with(']')) {
             Self::function(&text[..at], text[at..].trim_start_matches('['), scopes)
         } else if text.ends_with("/)") || !name.is_empty() {
@@ -89,7 +91,7 @@ impl Buffer {
             value(Origin::Value, name.is_empty().into())
         } else {
             let (operation, "") = syntax::group(text)? else { return None };
-            value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)
+            value(Origin::Value, highest(&ranks(&syntax::split(operation, ' ')[1..], scopes)?))
         }
     }
 
@@ -102,7 +104,12 @@ impl Buffer {
             return Some(Self { origin: Origin::Value, has_gaps: true, is_transposed: true, ..matrix });
         }
         let rank = if is_intrinsic || declared.has("ELEMENTAL") {
-            intrinsic_rank(name, &syntax::arguments(arguments)?, scopes)?
+            let arguments = syntax::arguments(arguments)?;
+            let ranks = ranks(&arguments, scopes)?;
+            is_intrinsic
+                .then(|| intrinsic::rank(name, &arguments, &ranks))
+                .flatten()
+                .unwrap_or(highest(&ranks))
         } else {
             declared.rank()
         };
@@ -249,28 +256,10 @@ impl Buffer {
     }
 }
 
-fn highest_rank(operands: &[&str], scopes: &Scopes) -> Option<usize> {
-    operands.iter().try_fold(0, |highest, it| Some(highest.max(Buffer::read(it, scopes)?.rank)))
+fn ranks(operands: &[&str], scopes: &Scopes) -> Option<Vec<usize>> {
+    operands.iter().map(|it| Some(Buffer::read(it, scopes)?.rank)).collect()
 }
 
-/// One that is not listed counts as elemental.
-fn intrinsic_rank(name: &str, arguments: &[&str], scopes: &Scopes) -> Option<usize> {
-    let is_any =
-        |names: &[&str]| names.iter().any(|it| name == *it || name.starts_with('_') && name.contains(it));
-    let has_dim =
-        arguments.get(1 + usize::from(is_any(&["findloc"]))).is_some_and(|it| *it != "(arg not-present)");
-    let rank = highest_rank(arguments, scopes)?;
-    Some(match () {
-        () if is_any(&["size", "dot_product"]) => 0,
-        () if is_any(&["lbound", "ubound"]) => usize::from(!has_dim),
-        () if is_any(&["sum", "product", "count", "maxval", "minval", "maxloc", "minloc", "findloc"]) => {
-            if has_dim {
-                rank.saturating_sub(1)
-            } else {
-                name.contains("loc").into()
-            }
-        }
-        () if is_any(&["spread"]) => rank + 1,
-        () => rank,
-    })
+fn highest(ranks: &[usize]) -> usize {
+    ranks.iter().copied().max().unwrap_or(0)
 }

@@ -1,5 +1,6 @@
 //! Runs `f951` again, with other arguments.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -139,7 +140,7 @@ impl Compiler {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
-        if self.has_bare_sizeof {
+        if !self.marks(calls).is_empty() {
             // Optimising at link time would drop what is added to the assembly.
             command.arg("-fno-lto");
         }
@@ -153,14 +154,17 @@ impl Compiler {
             .ok_or_else(|| io::Error::other(format!("f951 has ended with {status}")))
     }
 
+    /// The common blocks by which `blocks.c` tells the library what a call cannot show.
+    fn marks(&self, calls: &[Call]) -> BTreeSet<String> {
+        let operands = calls.iter().flat_map(|it| &it.unseen_kinds).map(|kind| format!("operands_{kind}"));
+        operands.chain(self.has_bare_sizeof.then(|| "bare_sizeof".to_owned())).collect()
+    }
+
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
-    /// And `blocks.c` looks for a block that marks a bare `MPI_Sizeof`.
     fn add_to_assembly(&self, calls: &[Call]) -> io::Result<()> {
         let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
         let mut lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
-        if self.has_bare_sizeof {
-            lines += "\t.comm\tshoal_bare_sizeof_,4,4\n";
-        }
+        lines.extend(self.marks(calls).iter().map(|name| format!("\t.comm\tshoal_{name}_,4,4\n")));
         match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
             Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
             Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
@@ -192,7 +196,12 @@ impl Compiler {
             None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
             whole => whole,
         };
-        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default(), code.unset_arrays());
+        let parse_tree = parse_tree.unwrap_or_default();
+        let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
+        let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
+        for call in &mut calls {
+            call.note_unseen_kinds(&in_code, &in_tree);
+        }
         match procedures().find(|it| !seen.contains(it.specific_name)) {
             None => Ok(Some(calls)),
             Some(unseen) => Err(io::Error::other(format!(

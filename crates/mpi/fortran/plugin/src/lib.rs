@@ -7,6 +7,7 @@
 mod buffer;
 mod code;
 mod compiler;
+mod intrinsic;
 mod procedure;
 mod scope;
 mod syntax;

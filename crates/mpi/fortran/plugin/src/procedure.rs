@@ -6,6 +6,8 @@ pub struct Procedure {
     pub name: &'static str,
     pub has_interface: bool,
     pub keeps_addresses: bool,
+    /// Whether it applies an operation to its buffers.
+    pub has_operands: bool,
     /// How many it has, with `ierror`.
     pub arguments: usize,
     /// Each one's place among the arguments, and whether it may be written.

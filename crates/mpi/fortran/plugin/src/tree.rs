@@ -18,6 +18,27 @@ pub struct Call {
     pub may_point_to_parts: bool,
     /// Whether a construct round it has a name that is [never set](crate::code::Code::unset_arrays). Any buffer may derive from that.
     pub is_under_unset_name: bool,
+    /// The kinds of 16 bytes that its operands may have without showing it.
+    pub unseen_kinds: Vec<u8>,
+}
+
+impl Call {
+    /// Any kind that the file has may be an operand's. The code names the type of each descriptor, but not of each address.
+    pub fn note_unseen_kinds(&mut self, kinds_in_code: &[u8], kinds_in_tree: &[u8]) {
+        if self.procedure.has_operands && !self.has_c_descriptors {
+            self.unseen_kinds =
+                [kinds_in_code, if self.procedure.has_interface { &[] } else { kinds_in_tree }].concat();
+        }
+    }
+}
+
+/// The kinds of reals of 16 bytes that a parse tree or the generated code names.
+pub fn wide_kinds(text: &str) -> Vec<u8> {
+    let spellings = ["(REAL ", "(COMPLEX ", "real(kind=", "complex(kind="];
+    [10, 16]
+        .into_iter()
+        .filter(|kind| spellings.iter().any(|it| text.contains(&format!("{it}{kind}"))))
+        .collect()
 }
 
 #[derive(Default)]
@@ -122,6 +143,7 @@ impl Reader<'_> {
             has_c_descriptors: declared.has("BIND"),
             buffers: procedure.buffers.iter().map(buffer).collect(),
             may_point_to_parts: false,
+            unseen_kinds: Vec::new(),
             is_under_unset_name: names.any(|name| self.unset_arrays.contains(&**name)),
         });
     }

@@ -81,7 +81,7 @@ impl Call {
         })
     }
 
-    /// Whether a valid buffer may be refused if it comes with gfortran's own descriptor.
+    /// Whether a valid buffer may be refused, or a wrong kind go unseen, if it comes with gfortran's own descriptor.
     pub fn needs_c_descriptors(&self) -> bool {
         let needs = |it: &Buffer| {
             let looks_copied = it.is_parts || it.keeps_bounds;
@@ -89,7 +89,8 @@ impl Call {
                 || it.is_c_pointer && it.rank == 0
                 || self.procedure.keeps_addresses && looks_copied
         };
-        self.procedure.has_interface && self.buffers.iter().flatten().any(needs)
+        self.procedure.has_interface
+            && (self.buffers.iter().flatten().any(needs) || !self.unseen_kinds.is_empty())
     }
 
     pub fn keeps_bare_address(&self) -> bool {
