@@ -68,5 +68,5 @@ and the case of `mpirun`'s deadlock got its checks of the status and the output 
 | The oracles of the budget and of damage, `recoveries.rs`, `growing_tags`, `files.c`, `windows.c`, the slow libfabric link, the tidal model, `so_is_a_dead_node`, and seven tests that were expected to fail | Excuses went, or demands were added | As strict, and stricter |
 | The soak's mix | Seeds with every call have 29% for 39%, and new ones with windows 10% | As strict: the same oracles. Some indices now give other seeds |
 
-Two tests of test_faults.py cut a link between processes that have no descriptor left, and demanded no error while the sender computes. Such processes cannot take a detour, and links are tested again while a
-call waits. So those two are now expected to fail, and their forms of 831c106, which demand the error in 10 s, are back. Nobody else has checked that.
+Two tests of test_faults.py cut a link between processes that have no descriptor left, and demanded an error though a third host could relay. The promise says otherwise.
+They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with the same limits. Nobody else has checked that.

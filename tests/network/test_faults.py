@@ -172,24 +172,22 @@ class Faults(JobTest):
     def test_so_does_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches(self):
         self.assert_fails_only_after_a_cut("lowered-limit 2")
 
-    def assert_fails_only_after_a_cut(self, trial):
+    def assert_fails_only_after_a_cut(self, trial: str) -> None:
+        """Each end still reaches another host, and no host reaches both."""
         delay_s = 9
 
-        def fault(network):
+        def fault(network: rig.Network) -> None:
             time.sleep(delay_s)
-            network.black_hole([2], [1], "ip protocol tcp", both_ways=False)
+            network.black_hole([2, 3], [0, 1], "ip protocol tcp", both_ways=False)
 
-        self.run_job(3, 2, trial, fault, limit_s=ERROR_S)
+        self.run_job(4, 2, trial, fault, limit_s=ERROR_S)
         ends = self.events("outcome")
         self.assertEqual([event.error for event in ends], [PROC_FAILED])
         self.assertTrue(delay_s <= ends[0].exit_s - self.outcome.fault_s <= delay_s + ERROR_S, ends)
 
-    # A known issue: processes with no descriptor left cannot take the way round.
-    @unittest.expectedFailure
     def test_a_cut_link_that_no_data_needs_is_no_error_to_a_process_with_no_file_or_connection(self):
         self.assert_an_idle_link_may_be_cut("no-files-or-connections")
 
-    @unittest.expectedFailure
     def test_nor_to_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches(self):
         self.assert_an_idle_link_may_be_cut("lowered-limit 2")
 

@@ -43,6 +43,9 @@ pub(super) const FILLER: MacTag = [0; size_of::<MacTag>()];
 /// What a relay writes in place of its proof, if its tunnels work and are all taken.
 pub(super) const NO_ROOM: MacTag = [1; size_of::<MacTag>()];
 
+/// What it writes there if it has reached the peer, and was turned away.
+pub(super) const TURNED_AWAY: MacTag = [2; size_of::<MacTag>()];
+
 /// What an initiator says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 use shoal_os::Region;
 
-use super::handshake::{Claim, FILLER, Hello, NO_ROOM};
+use super::handshake::{Claim, FILLER, Hello, NO_ROOM, TURNED_AWAY};
 use super::limits::{
     DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TUNNEL_ROUNDS, TUNNEL_TURN, TURN_BYTES,
 };
@@ -198,10 +198,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn advance_tunnel(&mut self, number: u64) {
         let Some(tunnel) = self.tunnels.open.get_mut(&number) else { return };
         let buffer = self.tunnels.buffer.get_or_insert_with(|| Region::zeroed(READ_AHEAD_BYTES));
-        if tunnel.advance(&mut self.cx, buffer, detour_tag(number)).is_err() {
+        if let Err(error) = tunnel.advance(&mut self.cx, buffer, detour_tag(number)) {
             // One end may have hung up after its last acknowledgement, which the other still needs.
-            let ending = if tunnel.trial.is_some() { Ending::Abort } else { Ending::Flush };
-            self.close_tunnel(number, ending);
+            let has_last_words = tunnel.trial.as_ref().is_none_or(|trial| {
+                trial.was_turned_away(&error, tunnel.age)
+                    && write_all(&mut self.cx.link, &mut tunnel.legs[0].stream, &mut TURNED_AWAY.to_vec())
+                        .is_ok()
+            });
+            self.close_tunnel(number, if has_last_words { Ending::Flush } else { Ending::Abort });
         }
     }
 

@@ -15,6 +15,7 @@
 //! open by filler, and a relay sends filler back until it can send its proof.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::time::Duration;
 
 use shoal_engine::Process;
 use shoal_os::Region;
@@ -22,8 +23,8 @@ use shoal_plan::Lane;
 use zerocopy::IntoBytes;
 
 use super::Context;
-use super::handshake::{Claim, FILLER, Hello, NO_ROOM};
-use super::limits::{DEAR_STANDBY_DELAY, TRIAL_BYTES};
+use super::handshake::{Claim, FILLER, Hello, NO_ROOM, TURNED_AWAY};
+use super::limits::{DEAR_STANDBY_DELAY, HURRY_AFTER, TRIAL_BYTES};
 use super::path::Path;
 use super::replay_window::SERIAL_BITS;
 use crate::directory::Secret;
@@ -167,6 +168,15 @@ impl Trial {
     /// Whether the trial has failed only because the relay is full.
     pub fn has_found_no_room(&self) -> bool {
         self.exchange.as_ref().is_some_and(|exchange| exchange.received() == NO_ROOM)
+    }
+
+    /// Whether the trial has reached the peer, and has failed with `error` at this `age` only because that has no room.
+    /// Such a listener resets its callers at once.
+    pub fn was_turned_away(&self, error: &io::Error, age: Duration) -> bool {
+        let is_reset = error.kind() != ErrorKind::InvalidData && age < HURRY_AFTER;
+        self.exchange.as_ref().is_some_and(|it| {
+            if self.listener == self.claim.to { is_reset } else { it.received() == TURNED_AWAY }
+        })
     }
 
     /// Whether the connect has opened, and the listener's process has said nothing.

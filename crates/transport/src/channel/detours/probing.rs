@@ -6,7 +6,7 @@ use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::{Attempt, Purpose, Want};
-use crate::channel::limits::{DEEP_QUEUE_DELAY, HURRY_AFTER, LIKELY_RELAYS, SWEEP_CHECKS, SWEEP_WIDTH};
+use crate::channel::limits::{DEEP_QUEUE_DELAY, LIKELY_RELAYS, SWEEP_CHECKS, SWEEP_WIDTH};
 use crate::channel::{Channels, Path, Route};
 use crate::link::{Clock, Ending, Link};
 
@@ -140,24 +140,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         peer: Process,
         outcome: io::Result<bool>,
     ) {
-        let has_reached_peer = test.trial.is_open() && !test.path.is_relayed();
+        let age = self.cx.running - test.started_at;
         let is_excused = match &outcome {
             Ok(true) => true,
             Ok(false) => test.trial.is_held_by_relay,
-            Err(error) if error.kind() == ErrorKind::InvalidData && !test.trial.has_found_no_room() => {
-                self.cx.tests(peer).note_damage();
-                false
-            }
-            // A listener that has no room resets its callers.
-            Err(_) => {
-                has_reached_peer && self.cx.running < test.started_at + HURRY_AFTER
-                    || test.trial.has_found_no_room()
-            }
+            Err(error) => test.trial.was_turned_away(error, age) || test.trial.has_found_no_room(),
         };
         if is_excused {
             self.detours.latest_path =
                 Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
             self.pass_test(peer);
+        } else if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData) {
+            self.cx.tests(peer).note_damage();
         }
         if is_excused || outcome.is_err() {
             self.cx.link.close(test.stream, Ending::Abort);

@@ -80,10 +80,8 @@ fn nor_is_one_that_is_slow_or_whose_ends_are_busy_or_lack_files() {
             if seed % 4 >= 2 {
                 job.members[0].channels.caps = few_files();
             }
-            // No detour serves a peer that has no file, or round trips of seconds.
-            job.world()
-                .bad_links
-                .extend((seed % 8 >= 4 && matches!(index, 0 | 1 | 3)).then_some(([0, 1], None)));
+            // No detour serves round trips of seconds.
+            job.world().bad_links.extend((seed % 8 >= 4 && index <= 3).then_some(([0, 1], None)));
             assert_eq!(job.wait_for(&[1], 2 * MINUTE), None, "trouble {index}, seed {seed}");
         }
     }
