@@ -1,13 +1,16 @@
-# A resilient model that closes its input at the end fails if there was a recovery
+# A close was taken for a read, and a rewind hid one
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/closing_an_input_fails_a_recovered_model) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing the resilient loop.
 
-**Promise:** P158, P103. docs/recovery.md now states the refusal, but it is no known issue.
+**How it showed.** A right model that closed its input at the end failed after a recovery. One that met the false end of a parked stream, and rewound, ended with a wrong total and status 0 (`parked_stream_that_is_rewound_at_its_end`).
 
-**Symptom:** the model rewinds and reads its first state only at step 0, and calls `fclose` when it has finished. It never reads after a recovery.
-After one crash it computes the exact result, and then the loop ends with status 35 and "a read has found nothing", though no read was made.
-A regression of c6885b5b. Before it the status was 0.
+**Cause.** The only evidence of a read was the stream's flag for the end of the file, which both calls wipe out.
 
-**Cause:** `Parked::may_have_been_read` in crates/os/src/bookmarks.rs takes every stream that was closed where it was parked for one that was read there.
+**Fix.** A parked stream gets one newline as buffered input, in a page that is not mapped in. Only a read touches it, and the kernel remembers that. glibc's markers were rejected, since most seeks keep them.
 
-**Suggested fix:** find evidence of a read that outlasts `fclose`. If there is none, list the false refusal, and have the message say "closed".
+**Test.** `a_stream_that_was_not_read_after_a_recovery_may_be_closed` and `rewinding_at_a_false_end_hides_no_read` in [streams.rs](../../tests/suite/streams.rs).
+
+**Cost.** A page for each parked stream and recovery. A pass that rewinds only once it meets the end is now refused.
+
+**Still open.** A stream that can be written would put its output in that page, so it keeps both flaws. [A Fortran unit](../../tests/known/parked_unit_that_is_rewound_at_its_end) keeps the second: its buffers are private to the runtime,
+and a read of no bytes leaves neither an event nor a time of access that a later read would not leave too.

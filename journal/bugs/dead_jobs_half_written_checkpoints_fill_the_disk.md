@@ -1,17 +1,13 @@
-# Half-written checkpoints of dead jobs stay for good, and fill the disk
+# Half-written checkpoints of dead jobs filled the disk
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/dead_jobs_half_written_checkpoints_fill_the_disk) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing checkpoints.
 
-**Kind:** a later job cannot save anything.
+**How it showed.** Three jobs died as they wrote their first checkpoint. The fourth had no room for its own.
 
-**Promise:** P119 and P122. docs/recovery.md: "Leave room for three checkpoints."
+**Cause.** A job reached another's folder only if it had resumed from there.
 
-**What happens:** three starts of a job each lose a rank while their first checkpoint is written, as one that runs out of memory there would. The fourth start is healthy, on a disk with room for three. It says that those folders are "ignored", and its own write fails with ENOSPC. They are still there after it has succeeded: 3 runs of 3.
+**Fix.** A new job removes each checkpoint that lacks both a file and the mark, if it can take the lock of its run. It first removes any mark of a count, so that a job which still runs cannot confirm it meanwhile.
 
-**Control:** after only one such crash, the checkpoint is saved.
+**Test.** `a_new_job_removes_what_dead_jobs_have_half_written` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
 
-**Cause** (read): `Run::tidy` and `Run::remove` in crates/checkpoint/src/run.rs reach another job's folder only by way of an origin, and only once a checkpoint has been saved.
-
-**Suggested fix:** as a job begins, remove the checkpoints without a mark from each folder that has a record and is not in use.
-
-**Last release:** the fourth job fails outright, so the case is not staged there.
+**Cost.** A job that is replacing its rank 0 just then can lose its pending write.

@@ -12,5 +12,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Cost.** A program that sends both before and after such a restore needs a barrier.
 
-**Still open.** An origin takes its own last protect for the time of the target's. [Where they differ](../../tests/known/lone_restore_undoes_an_access), the race is not found.
-Comparing counts of collectives was considered and not built: they differ between ranks that use different communicators, so valid programs would be refused.
+An origin that protects nothing at that time was [a bug of its own](lone_restore_undoes_an_access.md).

@@ -19,7 +19,7 @@ The woken rank first read the old news of its own silence. Its call returned tha
 **Second fix.** The files no longer depend on which error a call returns. Whichever thread learns of the exclusion gives them up, so that also happens while the program computes, and in Rust's loop.
 For 5 s after a pause of 6 s or more, a fault in a pass is returned only once the rank knows whether it is a member.
 
-**Its tests.** `a_rank_that_wakes_to_an_older_error_writes_no_buffer` and `a_rank_that_was_left_out_loses_its_files_while_it_computes`, whose jobs were seen to fail without it, and `a_rank_in_rust_that_was_left_out_writes_no_buffer`.
+**Its tests.** `a_rank_that_wakes_to_an_older_error_writes_no_buffer` and `a_rank_that_was_left_out_loses_its_files_while_it_computes`, whose jobs were seen to fail without it, and `a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop`.
 
 **Still open.** [A rank that writes before it can know](../../tests/known/woken_rank_flushes_before_it_knows). A pause may fall just before the program's own `write`, and no code of the library's then runs in between.
 A rank that is still cut off cannot tell that from an outage, after which it needs its files.

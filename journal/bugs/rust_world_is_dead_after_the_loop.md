@@ -1,19 +1,11 @@
-# In Rust, a job that has recovered fails at its first collective after the loop
+# In Rust, the world was revoked after a loop that had recovered
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/rust_world_is_dead_after_the_loop) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing the resilient loop.
 
-**Kind.** A healthy job ends. It takes one ordinary fault.
+**How it showed.** `job.world().allreduce_one(..)` failed after the loop, for the fault that the loop had recovered from.
 
-**Promise.** P106 and P103. docs/recovery.md: "Communicate only inside the loop, **or after it**", and `Job::world`: "All ranks of the job".
+**Cause.** `Job::world` always gave the communicator from `init`. Nor did the loop check that it was given that one, so a duplicate hid that the program had communicated before.
 
-**What happens.** A rank is killed, a spare takes over, and `run_resilient` returns `Ok` on all three ranks. `job.world().allreduce_one(..)` then fails with `Revoked`
-("rank 1 on node node1 has died"), for the fault that the loop has just recovered from. Status 1, every time. Without a fault the same program is right, so no test by its author shows it.
-C, Fortran and Python keep the last pass's `MPI_COMM_WORLD`. No page says that Rust differs. The way on is to return the pass's communicator from the closure.
+**Fix.** The loop's last communicator becomes the world, and the loop refuses any other than the job's.
 
-**Control.** No fault: total 300. Run it from the project's root, or name that as the second argument.
-
-**Cause** (read). `Job::world` (crates/shoal/src/api/job.rs) always gives the communicator from `init`, which a recovery revokes. `run_resilient` (crates/checkpoint/src/resilient.rs) drops the rebuilt one.
-
-**Suggested fix.** Have the loop store its last communicator as the job's world when it succeeds. `Job::layout` and `Job::set_algorithm` should follow.
-
-**Last release.** Not run.
+**Test.** `a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop` in [streams.rs](../../tests/suite/streams.rs). `the_loop_in_rust_takes_only_the_world` in [rollback.rs](../../tests/suite/rollback.rs).

@@ -1,4 +1,5 @@
 //! A pass of the resilient loop that meets a fault, stops stepping, and returns success. Then a second loop is tried.
+//! With an argument, the loop is given a duplicate of the world.
 
 use shoal::Operation;
 use shoal_checkpoint::{Result, run_resilient};
@@ -6,7 +7,8 @@ use shoal_checkpoint::{Result, run_resilient};
 fn main() -> Result {
     let job = shoal::init()?;
     let mut is_first = true;
-    let (unused, total) = run_resilient(job.world(), |world, _| {
+    let world = if std::env::args().len() > 1 { job.world().duplicate()? } else { job.world() };
+    let (unused, total) = run_resilient(world, |world, _| {
         if std::mem::take(&mut is_first) {
             let other = world.duplicate()?;
             other.revoke();

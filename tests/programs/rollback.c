@@ -239,6 +239,29 @@ static void ordered_access(void) {
     MPI_Win_free(&counter), MPI_Win_free(&tables);
 }
 
+/* Only the target protects anything once the window is there. With BARRIER set, this is a valid program. */
+static void lone_restore(void) {
+    static long count;
+    MPI_Win counter;
+    MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &counter);
+    MPI_Win_lock_all(0, counter);
+    if (setting("SETS_UP")) {
+        if (rank == 0)
+            MPI_Put(&(long){0}, 1, MPI_LONG, 2, 0, 1, MPI_LONG, counter), MPI_Win_flush(2, counter);
+        MPI_Barrier(WORLD);
+    }
+    if (rank == 2)
+        MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
+    if (setting("BARRIER"))
+        MPI_Barrier(WORLD);
+    while (next_step())
+        if (rank == 0)
+            MPI_Accumulate(&one, 1, MPI_LONG, 2, 0, 1, MPI_LONG, MPI_SUM, counter);
+    CHECK(rank != 2 || count == STEPS, "the count is %ld", count);
+    MPI_Win_unlock_all(counter);
+    MPI_Win_free(&counter);
+}
+
 /* Reads each record once, and keeps it. The file is renamed on the way. See `main`. */
 static FILE *forcing;
 static void kept_records(void) {
@@ -247,7 +270,7 @@ static void kept_records(void) {
         while (count < step)
             if ((records[++count] = forcing ? getc(forcing) : EOF) == EOF && forcing && setting("CLOSES"))
                 fclose(forcing), forcing = NULL;
-        CHECK(records[step] == '0' + step || records[step] == EOF, "step %ld has record %c", step, records[step]);
+        CHECK(records[step] == '0' + step || records[step] == EOF || records[step] == '\n', "step %ld has record %c", step, records[step]);
         if (step == 1)
             run_on_rank_0("mv forcing old && ln -s old forcing");
     }
@@ -488,7 +511,7 @@ int main(int argc, char **argv) {
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
-        CASE(lost_in_a_commit), CASE(unwound),
+        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

@@ -3,6 +3,7 @@
  *
  *   failed_disk      its file can no longer be examined, as when a file system has shut down
  *   lost_write       one write fails, unnoticed
+ *   lost_end         nothing, but a write after the last commit fails likewise
  *   reopened_stdout  it crashes, and its stream is `stdout`
  *   pause            it stops until its replacement has reached step 35
  *   pause_and_close  the same, and it asks for error codes and closes its stream at the first
@@ -106,7 +107,9 @@ static int model(void *fate) {
         if (rank == 0 && step == 35 && strstr(fate, "pause"))
             see_sleeper_out();
     }
-    if (file)
+    if (file && strstr(fate, "lost_end"))
+        fputs("end", file), lose_buffer(file);
+    else if (file)
         fclose(file);
     return MPI_SUCCESS;
 }

@@ -52,5 +52,6 @@ fn main() -> Result {
         }
         Ok(())
     })?;
+    println!("ranks {}", job.world().allreduce_one(1, shoal::Operation::Sum)?);
     Ok(job.finalize()?)
 }

@@ -55,6 +55,14 @@ impl Site {
     }
 
     #[track_caller]
+    fn shell(&self, script: &str) {
+        assert!(
+            Command::new("sh").args(["-c", script]).current_dir(self.path("")).status().unwrap().success(),
+            "{script}"
+        );
+    }
+
+    #[track_caller]
     fn assert_resumes(&self, model: &str, step: &str) {
         let run = self.run("SHOAL_RESUME=on", model);
         assert_finished(&run);
@@ -95,10 +103,7 @@ pub fn assert_recovered(run: &Run) {
 fn what_the_first_release_stored_resumes_with_or_without_its_mark() {
     for change in [":", "rm saved/*/*/confirmed"] {
         let (site, stored) = (Site::new(), repository().join("tests/stored/version-1"));
-        let script = format!("cp -r {} saved && {change}", stored.display());
-        assert!(
-            Command::new("sh").args(["-c", &script]).current_dir(site.path("")).status().unwrap().success()
-        );
+        site.shell(&format!("cp -r {} saved && {change}", stored.display()));
         let model = site.path("model");
         std::os::unix::fs::symlink(Program::build("tests/stored").path(), &model).unwrap();
         let run = site.job("SHOAL_RESUME=on", &Program::at(model), "").layout("2,1").run();
@@ -269,4 +274,38 @@ fn a_run_that_was_resumed_twice_leaves_no_checkpoint() {
     assert_failed(&site.run("SHOAL_RESUME=on STOP=4", "plain"), "MPI_Abort");
     copy("first", "saved");
     site.assert_resumes("plain", "4");
+}
+
+#[test]
+fn an_array_that_has_always_been_empty_is_not_resumed_with_elements() {
+    let site = Site::stopped("", "tracers");
+    assert_failed(&site.run("SHOAL_RESUME=on STOP=4", "tracers"), "MPI_Abort");
+    assert_failed(&site.run("SHOAL_RESUME=on TRACERS=1", "tracers"), "has 8 bytes, but had 0");
+    let site = Site::new();
+    assert_failed(&site.run("STOP=4", "seasonal_array"), "MPI_Abort");
+    site.assert_resumes("seasonal_array", "4");
+}
+
+/// The damaged file is a pipe, so that rank 0 has read its own long before.
+#[test]
+fn a_resume_that_fails_for_a_damaged_file_removes_no_older_checkpoint() {
+    let site = Site::new();
+    let job = site.job("STOP=4", &Program::test("rollback"), "plain").layout("4x1");
+    assert_failed(&job.env("IN_BETWEEN", "cp -r saved older").run(), "MPI_Abort");
+    site.shell("cp -rT older saved && f=$(echo saved/*/2-*/rank-3) && rm $f && mkfifo $f");
+    let run = std::thread::scope(|scope| {
+        scope.spawn(|| site.shell("timeout 600 sh -c 'sleep 2 > $0' saved/*/2-*/rank-3"));
+        site.run("SHOAL_RESUME=on", "plain")
+    });
+    assert_failed(&run, "rank-3 is damaged");
+    site.shell("rm -r saved/*/2-*");
+    assert_eq!(site.run("SHOAL_RESUME=on", "plain").value("from"), "2");
+}
+
+#[test]
+fn a_new_job_removes_what_dead_jobs_have_half_written() {
+    let site = Site::stopped("", "plain");
+    site.shell("rm saved/*/1-*/confirmed saved/*/1-*/rank-0");
+    assert_finished(&site.run("", "plain"));
+    site.shell("! find saved | grep rank-");
 }

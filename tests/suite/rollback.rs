@@ -53,6 +53,14 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn such_an_access_is_refused_even_if_its_origin_restores_nothing() {
+    assert_failed(&Site::new().run("", "lone_restore"), "put a barrier in between");
+    for habit in ["", "SETS_UP=1"] {
+        assert_recovered(&Site::new().run(&format!("BARRIER=1 VICTIMS=2 {habit}"), "lone_restore"));
+    }
+}
+
+#[test]
 fn a_message_from_before_the_restore_does_not_allow_an_access() {
     assert_failed(&Site::new().run("WAY=older", "ordered_access"), "put a barrier in between");
 }
@@ -117,8 +125,8 @@ fn a_spare_takes_no_late_array_back_to_an_older_checkpoint() {
         .layout("4x1")
         .options("--spares 3")
         .run();
-    assert_failed(&run, "does not know the first value of `sum`");
-    assert_finished(&site.run("SHOAL_RESUME=on", "late_array_of_a_spare"));
+    assert_recovered(&run);
+    assert!(run.stderr.contains("checkpoint 1 is read"), "{run}");
 }
 
 #[test]
@@ -157,6 +165,12 @@ fn a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns() {
         Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("").layout("2x1").run().value("total"),
         "20"
     );
+}
+
+#[test]
+fn the_loop_in_rust_takes_only_the_world() {
+    let run = Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("duplicate").layout("2x1").run();
+    assert_failed(&run, "communicated before the resilient loop");
 }
 
 #[test]

@@ -83,8 +83,9 @@ fn a_rank_that_was_left_out_loses_its_files_while_it_computes() {
 }
 
 #[test]
-fn a_rank_in_rust_that_was_left_out_writes_no_buffer() {
-    recovers_with_whole_series(&Program::at(env!("CARGO_BIN_EXE_rust-series")), "");
+fn a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop() {
+    let run = recovers_with_whole_series(&Program::at(env!("CARGO_BIN_EXE_rust-series")), "");
+    assert_eq!(run.value("ranks"), "3");
 }
 
 #[test]
@@ -97,5 +98,70 @@ fn a_recovery_gives_a_standard_unit_its_stream_back() {
         for printed in [&run.stdout, &run.stderr] {
             assert!(printed.matches("a pass begins\n").count() >= 2, "{run}");
         }
+    }
+}
+
+#[test]
+fn the_loop_fails_and_keeps_its_checkpoint_if_output_is_lost_after_the_last_commit() {
+    let site = Site::new();
+    assert_failed(&run(&site, &in_c(), "lost_end"), "series: its stream has had an error");
+    assert_eq!(site.path("saved").read_dir().unwrap().count(), 1);
+}
+
+/// `command` is for a shell, in which `$0` is the program.
+fn read_sources(program: &Program, command: &str) -> Run {
+    let site = Site::new();
+    std::fs::write(site.path("sources"), "1\n2\n3\n4\n").unwrap();
+    std::fs::write(site.path("script"), command.replace("$0", program.path().to_str().unwrap())).unwrap();
+    let run = run(&site, &Program::at("/bin/bash"), "script");
+    assert!(run.stderr.contains("going on from"), "{run}");
+    run
+}
+
+fn sources_in_fortran() -> Program {
+    Program::fortran("unit_sources", "tests/programs/sources.f90")
+}
+
+const FILE_AND_PIPE: [&str; 2] = ["< sources", "< <(cat sources)"];
+
+#[test]
+fn a_unit_that_was_read_to_its_end_must_be_rewound() {
+    assert_failed(&read_sources(&sources_in_fortran(), "exec $0 10"), "a read has found nothing");
+    assert_eq!(read_sources(&sources_in_fortran(), "exec $0 10 rewinds").value("level"), "300");
+}
+
+#[test]
+fn a_survivor_cannot_read_on_in_its_standard_input() {
+    for input in FILE_AND_PIPE {
+        for (program, habit) in [(Program::test("sources"), "again"), (sources_in_fortran(), "5")] {
+            assert_failed(
+                &read_sources(&program, &format!("exec $0 {habit} {input}")),
+                "a read has found nothing",
+            );
+        }
+    }
+    assert_eq!(read_sources(&sources_in_fortran(), "exec $0 5 rewinds < sources").value("level"), "300");
+}
+
+#[test]
+fn rewinding_at_a_false_end_hides_no_read() {
+    assert_failed(
+        &read_sources(&Program::test("sources"), "exec $0 cycles < sources"),
+        "a read has found nothing",
+    );
+}
+
+#[test]
+fn a_stream_that_was_not_read_after_a_recovery_may_be_closed() {
+    assert_eq!(read_sources(&Program::test("sources"), "exec $0 closes < sources").value("level"), "3");
+}
+
+#[test]
+fn after_the_loop_a_stream_is_where_the_passes_have_left_it() {
+    for input in FILE_AND_PIPE {
+        assert_eq!(
+            read_sources(&Program::test("sources"), &format!("exec $0 once {input}")).value("level"),
+            "10"
+        );
     }
 }

@@ -15,7 +15,14 @@ use crate::memory::Memory;
 use crate::partners::Partners;
 use crate::saver::Saver;
 use crate::seeds::Seeds;
+use crate::windows::WindowUse;
 use crate::{announce, draw_id, first_rank, program};
+
+/// The type of an array that a pass has named, but only with no elements. It is in users' checkpoints.
+const NEVER_FILLED: &str = "none";
+
+/// Begins the name under which an image has an array's first value. No name in C can begin so.
+const FIRST_VALUE_OF: &str = "\0first value of ";
 
 /// Part of a rank's state, under its name.
 pub struct Array<'a>(&'a str, &'a [u8]);
@@ -42,19 +49,6 @@ struct FirstValue {
     since: Option<u64>,
     /// The array was then restored, so the program may not have set it.
     is_doubtful: bool,
-}
-
-/// What a rank's pass has done with windows. Each field has a bit for each window, the same on all ranks.
-#[derive(Default)]
-pub struct WindowUse {
-    /// Those in which it has restored an array.
-    pub restored: u64,
-    /// Those that it has accessed after restoring an array, with no sign that the target had done so too.
-    pub accessed_early: u64,
-    /// Those in which it has restored an array after it had sent a message.
-    pub restored_after_sending: u64,
-    /// Those that it has accessed with no such sign but a message.
-    pub accessed_on_a_message: u64,
 }
 
 /// This rank's checkpoints, and its copies of others'.
@@ -163,6 +157,8 @@ impl<'job> Checkpoints<'job> {
                 );
             }
             self.types.insert(name.into(), ours);
+        } else if region.is_empty() {
+            self.types.insert(name.into(), NEVER_FILLED.into());
         }
         let (saved, first) =
             (image.and_then(|image| image.array(name)), self.first_values.get(name).map(|it| &*it.bytes));
@@ -221,18 +217,33 @@ impl<'job> Checkpoints<'job> {
         let image = self.memory.image(self.latest.number, self.comm.rank());
         let empty = image.iter().flat_map(|image| &image.header.arrays).filter(|(_, bytes)| *bytes == 0);
         let names = Vec::from_iter(empty.map(|(name, _)| name.clone()));
+        let types = image.iter().flat_map(|image| &image.header.types);
+        self.types
+            .extend(types.filter(|it| it.1 == NEVER_FILLED).map(|(name, it)| (name.clone(), it.clone())));
         self.restored.extend(names.iter().cloned());
         self.unnamed = names.iter().cloned().collect();
         names
     }
 
     /// For a restored name that now stands for `region`. An array that was saved empty, and is first named with elements, is a new one.
+    /// But if an earlier job has only ever named it empty, the two jobs differ in its size.
     pub fn check_move(&mut self, name: &str, region: &Region) -> Result {
-        let is_new = self.unnamed.remove(name) && !region.is_empty();
-        match &self.saver {
-            Some(saver) if is_new => saver.check_new_array(self.latest.number, name),
-            _ => Ok(()),
+        let is_first = self.unnamed.remove(name);
+        if region.is_empty() {
+            return Ok(());
         }
+        let was_never_filled = self.types.get(name).is_some_and(|it| it == NEVER_FILLED);
+        if was_never_filled {
+            self.types.remove(name);
+        }
+        if let Some(saver) = self.saver.as_ref().filter(|_| is_first) {
+            saver.check_new_array(self.latest.number, name)?;
+            let image = self.memory.image(self.latest.number, self.comm.rank());
+            if was_never_filled && image.is_some_and(|image| image.header.label.run != self.latest.run) {
+                fail!(Misuse, "the array `{name}` has {} bytes, but had 0 when it was saved", region.len());
+            }
+        }
+        Ok(())
     }
 
     /// Makes a checkpoint of `arrays`, which may change as soon as it returns. All ranks call it, with no message on its way.
@@ -253,11 +264,7 @@ impl<'job> Checkpoints<'job> {
         check_no_fault()?;
         self.check_names(regions)?;
         self.check_no_input_missed()?;
-        // What was written before this commit will never be written again.
-        if let Err(cause) = shoal_os::open_files::sync_all(&self.folder_name()) {
-            self.lost_output.get_or_insert(cause.to_string());
-        }
-        self.check_no_output_lost()?;
+        self.sync_output()?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
@@ -266,14 +273,7 @@ impl<'job> Checkpoints<'job> {
             saver.plan(&self.comm, label)?;
         }
         let backlog = self.comm.backlog();
-        let header = Header {
-            label,
-            rank: self.comm.rank(),
-            command: program::command(),
-            types: self.types.clone(),
-            arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
-        };
-        let image = Image::capture(header, regions.values(), self.memory.buffer());
+        let image = self.capture(label, regions);
         self.check_no_messages(backlog)?;
         self.latest.number += 1;
         if let Some(saver) = &mut self.saver {
@@ -283,6 +283,44 @@ impl<'job> Checkpoints<'job> {
             first.since.get_or_insert(label.number);
         }
         self.memory.add(&self.comm, &self.partners, image)
+    }
+
+    /// The image also has the first values of the arrays that the disk's checkpoint lacks, since a spare may have to go back to that.
+    fn capture(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Image {
+        let on_disk = self.saver.as_ref().and_then(Saver::oldest).unwrap_or(u64::MAX);
+        let late = self.first_values.iter().filter(|(name, first)| {
+            !first.is_doubtful && regions.contains_key(*name) && first.since.unwrap_or(label.number) > on_disk
+        });
+        shoal_os::scope(|scope| {
+            let first_values =
+                BTreeMap::from_iter(late.map(|(name, first)| {
+                    (format!("{FIRST_VALUE_OF}{name}"), scope.borrow(&first.bytes[..]))
+                }));
+            let all = || regions.iter().chain(&first_values);
+            let header = Header {
+                label,
+                rank: self.comm.rank(),
+                command: program::command(),
+                types: self.types.clone(),
+                arrays: all().map(|(name, region)| (name.clone(), region.len())).collect(),
+            };
+            Image::capture(header, all().map(|(_, region)| region), self.memory.buffer())
+        })
+    }
+
+    /// Takes over the first values that the image has, unless this process has named those arrays itself.
+    fn inherit_first_values(&mut self) {
+        let Some(image) = self.memory.image(self.latest.number, self.comm.rank()) else { return };
+        for (entry, _) in &image.header.arrays {
+            if let Some(name) = entry.strip_prefix(FIRST_VALUE_OF)
+                && let Some(bytes) = image.array(entry)
+                && self.ever_restored.insert(name.into())
+            {
+                let first =
+                    FirstValue { bytes: bytes.into(), since: Some(image.number()), is_doubtful: false };
+                self.first_values.insert(name.into(), first);
+            }
+        }
     }
 
     /// Waits until the last commit is confirmed, and the last that was due for the disk is there. All ranks call it.
@@ -302,7 +340,11 @@ impl<'job> Checkpoints<'job> {
         Ok(())
     }
 
-    fn check_no_output_lost(&self) -> Result {
+    /// What was written before a commit, or in the last pass, will never be written again.
+    fn sync_output(&mut self) -> Result {
+        if let Err(cause) = shoal_os::open_files::sync_all(&self.folder_name()) {
+            self.lost_output.get_or_insert(cause.to_string());
+        }
         self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))
     }
 
@@ -353,7 +395,8 @@ impl<'job> Checkpoints<'job> {
 
     pub(crate) fn check_all_restored(&self) -> Result {
         let Some(image) = self.memory.image(self.latest.number, self.comm.rank()) else { return Ok(()) };
-        match image.header.arrays.iter().find(|(name, bytes)| *bytes > 0 && !self.restored.contains(name)) {
+        let mut arrays = image.header.arrays.iter().filter(|(name, _)| !name.starts_with(FIRST_VALUE_OF));
+        match arrays.find(|(name, bytes)| *bytes > 0 && !self.restored.contains(name)) {
             Some((name, _)) => {
                 fail!(Misuse, "the checkpoint has an array `{name}`, which this pass has not named")
             }
@@ -374,14 +417,12 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
-        let WindowUse { restored, accessed_early, restored_after_sending, accessed_on_a_message } =
-            self.window_use;
         let mut ranks_at = [
             0,
             0,
             0,
-            (restored != 0).into(),
-            (accessed_early | accessed_on_a_message != 0).into(),
+            (self.window_use.restored != 0).into(),
+            self.window_use.has_doubtful_access().into(),
             self.seeds.is_any_overwritten().into(),
         ];
         ranks_at[occasion as usize] = 1;
@@ -391,16 +432,10 @@ impl<'job> Checkpoints<'job> {
         if overwriters > 0 {
             seeds.check(&self.comm)?;
         }
-        let mut windows = [restored, accessed_early, restored_after_sending, accessed_on_a_message];
         if restorers > 0 && early_origins > 0 {
-            self.comm.allreduce(InPlace, &mut windows, Operation::BitOr)?;
+            self.window_use.check(&self.comm)?;
         }
-        if windows.chunks(2).any(|pair| pair[0] & pair[1] != 0) {
-            fail!(
-                Misuse,
-                "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"
-            );
-        }
+        self.window_use.young.clear();
         if ranks_at[occasion as usize] != self.comm.size() {
             fail!(
                 Misuse,
@@ -414,7 +449,7 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn end_pass(&mut self) -> Result {
         check_no_fault()?;
         self.check_all_restored()?;
-        self.check_no_output_lost()?;
+        self.sync_output()?;
         self.confirm(Occasion::End)?;
         if let Some(saver) = &mut self.saver {
             self.clean_up = Some(Box::new(saver.end_pass(&self.comm, self.latest)?));
@@ -424,6 +459,7 @@ impl<'job> Checkpoints<'job> {
 
     /// For when all have agreed that the loop is finished. The job may yet fail, so the disk's checkpoint stays until all have finalized.
     pub(crate) fn end_run(&mut self) {
+        self.comm.become_world();
         if let Some(clean_up) = self.clean_up.take() {
             shoal::raw::after_finalizing(clean_up);
         }
@@ -449,6 +485,7 @@ impl<'job> Checkpoints<'job> {
             }
             None => {}
         }
+        self.inherit_first_values();
         let number = self.latest.number;
         for first in self.first_values.values_mut() {
             first.since.take_if(|since| *since > number);
@@ -504,6 +541,8 @@ impl<'job> Checkpoints<'job> {
             let [theirs, ours] = [&image.header.command, &program::command()].map(|words| words.join(" "));
             fail!(Checkpoint, "{} is of `{theirs}`, and this job runs `{ours}`", folder.display());
         }
+        // Older checkpoints may go only once every rank has found its file whole.
+        self.comm.barrier()?;
         if self.comm.rank() == 0 {
             let loss = format!("checkpoint {lost} is not whole in memory, so ");
             let reason = if label.number < lost { &loss } else { "" };

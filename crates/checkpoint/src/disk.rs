@@ -25,6 +25,7 @@ use crate::image::{Image, Label, checksum};
 use crate::{announce, draw_id};
 
 const CONFIRMED: &str = "confirmed";
+const COUNTING: &str = "counting-";
 const RECORD: &str = "job";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
@@ -100,8 +101,30 @@ impl Disk {
     }
 
     pub fn is_in_use(&self, run: u64) -> bool {
+        matches!(self.probe_hold(run), Err(TryLockError::WouldBlock))
+    }
+
+    fn probe_hold(&self, run: u64) -> std::result::Result<(), TryLockError> {
         let file = above_standard(|| File::options().write(true).open(self.run_folder(run).join(RECORD)));
-        file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+        file.map_err(TryLockError::Error)?.try_lock()
+    }
+
+    /// Removes the checkpoints that lack files and were never confirmed, from each run that a lock shows to have ended.
+    pub fn remove_half_written(&self) -> Result {
+        for run in self.runs()?.into_iter().filter(|&run| self.probe_hold(run).is_ok()) {
+            for label in self.labels(run)? {
+                // A job that is replacing its rank 0 holds no lock. Without its mark, no count of its can end in a confirmation.
+                let folder = self.folder(label);
+                for mark in list(&folder)?.iter().filter(|name| name.starts_with(COUNTING)) {
+                    ignoring(io::ErrorKind::NotFound, fs::remove_file(folder.join(mark)))
+                        .map_err(cannot("remove", &folder))?;
+                }
+                if !exists(&folder.join(CONFIRMED))? && self.count(label)? < label.ranks {
+                    self.remove(label)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns once the image would outlive a loss of power.
@@ -140,7 +163,7 @@ impl Disk {
     pub fn confirm(&self, label: Label, mut await_more: impl FnMut() -> bool) -> Result {
         // The mark is made before the count and named after it. So it cannot appear in a folder that was removed in between.
         let folder = self.folder(label);
-        let mark = folder.join(format!("counting-{:016x}", draw_id()));
+        let mark = folder.join(format!("{COUNTING}{:016x}", draw_id()));
         create_new(&mark).map_err(cannot("confirm", &folder))?;
         while self.count(label)? < label.ranks && await_more() {}
         let (written, ranks) = (self.count(label)?, label.ranks);

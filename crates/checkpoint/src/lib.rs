@@ -40,10 +40,12 @@ mod run;
 mod saver;
 mod seeds;
 mod task;
+mod windows;
 
-pub use crate::checkpoints::{Array, Checkpoints, WindowUse};
+pub use crate::checkpoints::{Array, Checkpoints};
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
 pub use crate::resilient::{check_no_earlier_loop, run_resilient};
+pub use crate::windows::{Moments, WindowUse};
 
 /// Prints a line in one write, so that ranks do not interleave.
 fn announce(text: std::fmt::Arguments) {

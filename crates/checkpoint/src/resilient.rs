@@ -40,14 +40,14 @@ pub fn check_no_earlier_loop() -> Result {
 ///
 /// `world` is the job's, and must be unused: a spare could not repeat what the others had done with it. Each pass gets
 /// a new communicator of the same ranks. Every other that has more than one member is revoked by a fault.
-/// A second loop is refused.
+/// After the loop, [`Job::world`](shoal::Job::world) has the ranks of the last pass. A second loop is refused.
 pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
     pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
-    if world.has_been_used() {
+    if !world.is_world() || world.has_been_used() {
         fail!(
             Misuse,
             "the program communicated before the resilient loop, which a spare could not do; move that inside"

@@ -120,6 +120,9 @@ impl Saver {
         let build = program::build();
         let (origin, latest) = if any_founder {
             let origin = choose_origin(&self.disk, self.resume)?;
+            if let Err(error) = self.disk.remove_half_written() {
+                announce(format_args!("{error}"));
+            }
             let begun = Run { origin, ..self.run() }.begin(build);
             // A full disk must not keep a job from resuming. Tidying tries again, and reports it.
             if origin.is_none() {

@@ -15,6 +15,7 @@ use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
 use crate::ft::resilient;
+use crate::rma::young_windows;
 
 static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
 
@@ -43,7 +44,20 @@ impl Entry {
             || matches!(self.name, "MPI_Recv" | "MPI_Irecv" | "MPI_Sendrecv" | "MPI_Sendrecv_replace")
     }
 
+    /// Whether it may show how far another rank has got, other than as a receive or a collective of its whole communicator.
+    #[inline(always)]
+    fn may_hear_from_some(&self) -> bool {
+        self.name.starts_with("MPI_File_")
+            || matches!(self.name, "MPI_Probe" | "MPI_Iprobe" | "MPI_Mprobe" | "MPI_Improbe")
+            || matches!(
+                self.name,
+                "MPI_Start" | "MPI_Startall" | "MPI_Win_wait" | "MPI_Win_test" | "MPI_Win_free"
+            )
+            || matches!(self.name, "MPI_Comm_create_group" | "MPI_Comm_disconnect" | "MPIX_Checkpoint_wait")
+    }
+
     /// What the other members are in if this rank leaves the call early. `None` unless they make it together.
+    #[inline(always)]
     fn as_missed(&self) -> Option<Missed> {
         match self.name {
             "MPIX_Comm_agree" | "MPIX_Comm_iagree" => Some(Missed::Agreement),
@@ -84,6 +98,11 @@ pub fn call_or_reject(
 fn admit(entry: &Entry, owner: Owner) -> Result {
     if !entry.anytime {
         init::get()?;
+    }
+    if entry.may_hear_from_some() {
+        young_windows::note_news();
+    } else if entry.as_missed().is_some() {
+        young_windows::note_collective(owner);
     }
     match owner {
         Owner::Comm(comm) if entry.waits_for_others() => resilient::check_can_leave(comm),

@@ -11,7 +11,9 @@ use std::os::fd::OwnedFd;
 use crate::descriptor::{Checked, above_standard};
 use crate::exit::with_streams_of;
 use crate::fortran_units::Units;
-use crate::open_files::{OpenFile, borrow, check, list};
+use crate::open_files::{OpenFile, borrow, check, list_from};
+use crate::piped_input::{self, Gauge, Withdrawn};
+use crate::tripwire::Tripwire;
 
 /// How far beyond the end a stream is parked if only other programs can make its file grow.
 const ROOM_TO_GROW_BYTES: i64 = 1 << 30;
@@ -20,95 +22,158 @@ unsafe extern "C" {
     fn __fbufsize(stream: *mut libc::FILE) -> usize;
 }
 
-/// The place that each stream and unit had reached.
-pub struct Bookmarks(Vec<(OpenFile, i64)>);
+/// The streams and units from before the loop.
+pub struct Bookmarks {
+    /// The place that each had reached then.
+    starts: Vec<(OpenFile, i64)>,
+    parked: Vec<Parked>,
+    piped_input: Option<Gauge>,
+    withdrawn: Option<Withdrawn>,
+}
 
-/// A stream or unit that has been parked.
-pub struct Parked {
+struct Parked {
     file: OpenFile,
     offset: i64,
+    /// Where the passes had left it.
+    former_offset: i64,
     /// A copy of the descriptor, which still shows the place once the program has closed its own.
     _witness: Checked<OwnedFd>,
-    /// gfortran's runtime usually moves the descriptor only when the unit is next read, which then shows.
+    /// gfortran's runtime usually moves the descriptor only when the unit is next used, which then shows.
     is_descriptor_behind: bool,
+    tripwire: Option<Tripwire>,
+}
+
+fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
+    let mut files = list_from(libc::STDIN_FILENO, spared)?;
+    files.retain(|file| !matches!(file.descriptor, libc::STDOUT_FILENO | libc::STDERR_FILENO));
+    Ok(files)
 }
 
 impl Bookmarks {
     /// Notes them.
     pub fn take() -> io::Result<Self> {
         let files = list(OsStr::new(""))?.into_iter();
-        Ok(Self(files.filter_map(|file| tell(&file).map(|offset| (file, offset))).collect()))
+        let starts = files.filter_map(|file| tell(&file).map(|offset| (file, offset))).collect();
+        Ok(Self { starts, parked: Vec::new(), piped_input: Gauge::read(), withdrawn: None })
     }
 
     /// Parks those that have been read since, and not written. See [`sync_all`](crate::open_files::sync_all) for `spared`.
-    pub fn park_moved(&self, spared: &OsStr) -> io::Result<Vec<Parked>> {
-        let has_only_read = |file: &OpenFile| {
-            let Some((old, start)) = self.0.iter().find(|(old, _)| is_same(old, file)) else { return false };
-            let Some(offset) = tell(file) else { return false };
-            let may_be_output =
-                offset == file.bytes || (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
-            // SAFETY: the stream is lent. One with no buffer is C++'s, whose reads would leave no trace.
-            let is_foreign = ask_stream(file, |stream| unsafe { __fbufsize(stream) }) == Some(0);
-            !is_foreign && offset != *start && !(may_be_output && file.is_writable())
+    pub fn park_moved(&mut self, spared: &OsStr) -> io::Result<()> {
+        let files = list(spared)?;
+        // The program may have kept what a failed pass has read from no known place.
+        self.parked.retain(|parked| parked.is_tripped() || parked.is_in_place(&files));
+        for file in files {
+            if let Some(offset) = self.place_if_only_read(&file) {
+                self.parked.extend(Parked::new(file, offset)?);
+            }
+        }
+        if self.withdrawn.is_none() && self.piped_input.as_ref().is_some_and(Gauge::has_moved) {
+            self.withdrawn = Some(Withdrawn::new()?);
+        }
+        Ok(())
+    }
+
+    fn place_if_only_read(&self, file: &OpenFile) -> Option<i64> {
+        let (old, start) = self.starts.iter().find(|(old, _)| is_same(old, file))?;
+        let offset = tell_if_watchable(file)?;
+        let is_written = (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
+        // A stream that was moved to the end, and not read there, is about to be written.
+        let is_output = is_written || offset == file.bytes && has_met_end(file) == Some(false);
+        let is_parked = self.parked.iter().any(|parked| is_same(&parked.file, file));
+        (offset != *start && !is_parked && !(is_output && file.is_writable())).then_some(offset)
+    }
+
+    /// What the program must do about one that is parked.
+    pub fn advice(&self) -> Option<String> {
+        self.parked.first().map(Parked::advice)
+    }
+
+    /// Fails if the program has tried to read one where it was parked, or has closed one there that could not show that.
+    pub fn check_unread(&self, spared: &OsStr) -> io::Result<()> {
+        let files = if self.parked.is_empty() { Vec::new() } else { list(spared)? };
+        let complaint = match self.parked.iter().find(|parked| parked.may_have_been_read(&files)) {
+            Some(parked) if parked.is_tripped() => format!(": {}", parked.advice()),
+            Some(parked) => format!(", or may have before a close: {}", parked.advice()),
+            None if self.withdrawn.as_ref().is_some_and(Withdrawn::has_been_read) => {
+                format!(": {}", piped_input::ADVICE)
+            }
+            None => return Ok(()),
         };
-        list(spared)?.into_iter().filter(has_only_read).filter_map(|file| park(file).transpose()).collect()
+        Err(io::Error::other(format!("a read has found nothing{complaint}")))
+    }
+
+    /// For the end of the loop, after which the program may read on from where the passes had got to.
+    pub fn put_back(&self) -> io::Result<()> {
+        let files = if self.parked.is_empty() { Vec::new() } else { list(OsStr::new(""))? };
+        let mut unused = self.parked.iter().filter(|parked| parked.is_in_place(&files));
+        unused.try_for_each(|parked| seek(&parked.file, parked.former_offset))?;
+        self.withdrawn.as_ref().map_or(Ok(()), Withdrawn::put_back)
     }
 }
 
 impl Parked {
-    /// What the program must do about it.
-    pub fn advice(&self) -> String {
+    /// `None` for a unit with direct access, which needs no place.
+    fn new(file: OpenFile, former_offset: i64) -> io::Result<Option<Self>> {
+        let beyond = file.bytes + if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
+        seek(&file, beyond)?;
+        let is_descriptor_behind = is_descriptor_before(&file, beyond);
+        let witness =
+            Checked::keeping_locks(above_standard(|| borrow(file.descriptor).try_clone_to_owned())?);
+        if tell(&file) != Some(beyond) {
+            return Ok(None);
+        }
+        // SAFETY: the stream is lent.
+        let tripwire = ask_stream(&file, |stream| unsafe { Tripwire::set(stream) }).flatten();
+        // The tripwire's byte counts as one that has yet to be read.
+        let offset = beyond - i64::from(tripwire.is_some());
+        Ok(Some(Self { file, offset, former_offset, _witness: witness, is_descriptor_behind, tripwire }))
+    }
+
+    fn advice(&self) -> String {
         format!(
             "a recovery forgets the place in {}, so every pass must rewind it or seek",
             self.file.path.display()
         )
     }
 
-    /// Fails if the program has tried to read one of `all` where it was parked, or has closed it there.
-    pub fn check_unread(all: &[Self], spared: &OsStr) -> io::Result<()> {
-        let files = if all.is_empty() { Vec::new() } else { list(spared)? };
-        match all.iter().find(|parked| parked.may_have_been_read(&files)) {
-            Some(parked) => Err(io::Error::other(format!(
-                "a read has found nothing, or may have before a close: {}",
-                parked.advice()
-            ))),
-            None => Ok(()),
-        }
+    fn is_tripped(&self) -> bool {
+        self.tripwire.as_ref().is_some_and(Tripwire::is_tripped)
+    }
+
+    fn is_in_place(&self, files: &[OpenFile]) -> bool {
+        files.iter().any(|file| is_same(file, &self.file) && file.bytes < self.offset)
+            && tell(&self.file) == Some(self.offset)
     }
 
     fn may_have_been_read(&self, files: &[OpenFile]) -> bool {
-        if !files.iter().any(|file| is_same(file, &self.file)) {
-            // A program that has opened the file again has chosen its start.
-            return files
-                .iter()
-                .filter(|file| file.inode == self.file.inode)
-                .all(|file| file.bytes < self.offset && !is_descriptor_before(file, self.offset));
+        if self.is_tripped() {
+            return true;
         }
-        // SAFETY: the stream is lent.
-        let has_tried = ask_stream(&self.file, |stream| unsafe { libc::feof(stream) != 0 })
-            .unwrap_or_else(|| self.is_descriptor_behind && !is_descriptor_before(&self.file, self.offset));
-        has_tried && tell(&self.file).is_some_and(|offset| offset >= self.offset)
+        let Some(file) = files.iter().find(|file| is_same(file, &self.file)) else {
+            // A program that has opened the file again has chosen its start.
+            let mut copies = files.iter().filter(|file| file.inode == self.file.inode);
+            return self.tripwire.is_none()
+                && copies.all(|file| file.bytes < self.offset && !is_descriptor_before(file, self.offset));
+        };
+        let has_tried = has_met_end(file).unwrap_or_else(|| {
+            self.is_descriptor_behind && !is_descriptor_before(file, self.offset) && !self.has_grown_whole()
+        });
+        has_tried && tell(file).is_some_and(|offset| offset >= self.offset)
+    }
+
+    /// A write where it is parked would have left a hole.
+    fn has_grown_whole(&self) -> bool {
+        let mut first_new = [0];
+        rustix::io::pread(borrow(self.file.descriptor), &mut first_new, self.file.bytes as u64).is_ok()
+            && first_new != [0]
+            && self.file.is_writable()
     }
 }
 
-/// `None` for a unit with direct access, which needs no place.
-fn park(file: OpenFile) -> io::Result<Option<Parked>> {
-    let offset = file.bytes + if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
-    with_streams_of(file.descriptor, |stream, _| {
-        // SAFETY: the stream is lent.
-        check(unsafe { libc::fseeko(stream, offset, libc::SEEK_SET) })
-    })?;
-    if let Some(units) = Units::find() {
-        units.seek(&file, offset)?;
-    }
-    let is_descriptor_behind = is_descriptor_before(&file, offset);
-    let witness = Checked::keeping_locks(above_standard(|| borrow(file.descriptor).try_clone_to_owned())?);
-    Ok((tell(&file) == Some(offset)).then_some(Parked {
-        file,
-        offset,
-        _witness: witness,
-        is_descriptor_behind,
-    }))
+fn seek(file: &OpenFile, offset: i64) -> io::Result<()> {
+    // SAFETY: the stream is lent.
+    ask_stream(file, |stream| check(unsafe { libc::fseeko(stream, offset, libc::SEEK_SET) }))
+        .unwrap_or_else(|| Units::find().map_or(Ok(()), |units| units.seek(file, offset)))
 }
 
 /// The name does not count, since a file may be renamed while it is open.
@@ -120,16 +185,29 @@ fn is_descriptor_before(file: &OpenFile, offset: i64) -> bool {
     rustix::fs::tell(borrow(file.descriptor)).is_ok_and(|reached| reached < offset as u64)
 }
 
+fn has_met_end(file: &OpenFile) -> Option<bool> {
+    // SAFETY: the stream is lent.
+    ask_stream(file, |stream| unsafe { libc::feof(stream) != 0 })
+}
+
 fn tell(file: &OpenFile) -> Option<i64> {
+    tell_if_watchable(file).or_else(|| rustix::fs::tell(borrow(file.descriptor)).ok().map(u64::cast_signed))
+}
+
+fn tell_if_watchable(file: &OpenFile) -> Option<i64> {
     // SAFETY: the stream is lent.
     let of_stream = ask_stream(file, |stream| unsafe { libc::ftello(stream) });
     of_stream.or_else(|| Units::find()?.tell(file)).filter(|&offset| offset >= 0)
 }
 
+/// A stream with no buffer does not count. It has never been used, or is C++'s, whose reads would leave no trace.
 fn ask_stream<T>(file: &OpenFile, ask: impl Fn(*mut libc::FILE) -> T) -> Option<T> {
     let mut answer = None;
     let note = |stream, _| {
-        answer = Some(ask(stream));
+        // SAFETY: the stream is lent.
+        if unsafe { __fbufsize(stream) } > 0 {
+            answer = Some(ask(stream));
+        }
         Ok(())
     };
     with_streams_of(file.descriptor, note).ok().and(answer)

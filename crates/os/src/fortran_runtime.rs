@@ -142,6 +142,17 @@ impl Runtime {
         }
     }
 
+    pub fn rewind_input(self) {
+        const INPUT_UNIT: c_int = 5;
+        // SAFETY: no unit of that number is left over from internal I/O.
+        if self
+            .descriptor_of
+            .is_some_and(|descriptor_of| unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO)
+        {
+            let _ = execute(self.rewind, INPUT_UNIT, None);
+        }
+    }
+
     pub fn flush(self, unit: c_int) -> io::Result<()> {
         // SAFETY: it is this thread's own.
         unsafe { *libc::__errno_location() = 0 };

@@ -46,6 +46,11 @@ impl Units {
         self.unit_of(file).map_or(Ok(()), |(runtime, unit)| runtime.flush(unit))
     }
 
+    /// Has unit 5 forget what it has buffered, and that it has met the end, if it stands for standard input.
+    pub(crate) fn rewind_input(&self) {
+        self.0.iter().for_each(|runtime| runtime.rewind_input());
+    }
+
     /// Whether `unit` is connected to the file that it gets if it is used without an `OPEN`.
     pub fn has_default_file(&self, unit: c_int) -> bool {
         self.0.iter().any(|runtime| runtime.unit_named(&format!("fort.{unit}")) == Some(unit))

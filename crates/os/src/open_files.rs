@@ -58,7 +58,7 @@ fn outputs(spared: &OsStr) -> io::Result<impl Iterator<Item = OpenFile>> {
     Ok(list_from(0, spared)?.into_iter().filter(|file| !file.is_deleted && file.is_writable()))
 }
 
-fn list_from(first: RawFd, spared: &OsStr) -> io::Result<Vec<OpenFile>> {
+pub(crate) fn list_from(first: RawFd, spared: &OsStr) -> io::Result<Vec<OpenFile>> {
     let describe = |entry: fs::DirEntry| {
         let descriptor = entry.file_name().to_str()?.parse().ok().filter(|&it| it >= first)?;
         let path = fs::read_link(entry.path()).ok()?;

@@ -3,7 +3,7 @@
 use std::ffi::{OsStr, c_int};
 
 use shoal::raw::{self, Action};
-use shoal_os::bookmarks::{Bookmarks, Parked};
+use shoal_os::bookmarks::Bookmarks;
 use shoal_os::fortran_units::{Connection, Units};
 use shoal_os::{Region, open_files};
 
@@ -19,9 +19,7 @@ pub struct Baseline {
     files: Vec<File>,
     windows: Vec<Win>,
     buffer: buffered::Attachment,
-    bookmarks: Bookmarks,
-    /// Those of them that the last recovery has parked.
-    pub parked: Vec<Parked>,
+    pub bookmarks: Bookmarks,
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
@@ -55,7 +53,6 @@ impl Baseline {
             buffer: buffered::Attachment::now(),
             units: Units::find().map_or(Ok(Vec::new()), Units::connections).map_err(of_system)?,
             bookmarks: Bookmarks::take().map_err(of_system)?,
-            parked: Vec::new(),
             closed_units: Vec::new(),
         })
     }
@@ -85,9 +82,8 @@ impl Baseline {
         self.members = world.group().clone();
         comm::replace_world(Some(world));
         if !is_first {
-            self.parked.clear();
             self.write_out_and_close(spared).map_err(of_system)?;
-            self.parked = self.bookmarks.park_moved(spared).map_err(of_system)?;
+            self.bookmarks.park_moved(spared).map_err(of_system)?;
         }
         io::rollback::abandon_all_but(&self.files)?;
         comm::get(COMM_WORLD)?.run(Action::BARRIER)?;
@@ -108,7 +104,7 @@ impl Baseline {
 
     /// Fails if anything that the pass has written has missed its file, or if it has read from no known place.
     pub fn check_files(&self, spared: &OsStr) -> Result {
-        Parked::check_unread(&self.parked, spared).map_err(of_system)?;
+        self.bookmarks.check_unread(spared).map_err(of_system)?;
         let is_astray = |&&unit: &&c_int| Units::find().is_some_and(|units| units.has_default_file(unit));
         if let Some(unit) = self.closed_units.iter().find(is_astray) {
             fail!(

@@ -12,7 +12,6 @@ use std::sync::{Arc, LazyLock, Mutex};
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
-use shoal_os::bookmarks::Parked;
 use shoal_os::jump::{Landing, with_landing};
 use shoal_os::unwinding::{Escape, contain};
 
@@ -89,7 +88,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 .expect("no pass is running")
                 .begin_pass(world, std::mem::take(&mut is_first), &checkpoints.folder_name())
                 .map_err(for_the_loop)?;
-            checkpoints.announce_first(baseline.parked.first().map(Parked::advice))?;
+            checkpoints.announce_first(baseline.bookmarks.advice())?;
             let arrays = checkpoints
                 .restore_empty_arrays()
                 .into_iter()
@@ -121,7 +120,8 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             }
         });
     MAY_RECOVER.store(false, Ordering::Relaxed);
-    result.map_err(Error::from)
+    result?;
+    baseline.bookmarks.put_back().map_err(|cause| Error::new(ERR_IO, cause))
 }
 
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.

@@ -3,6 +3,7 @@
 pub(crate) mod epoch;
 pub(crate) mod rollback;
 pub(crate) mod transfer;
+pub(crate) mod young_windows;
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -212,6 +213,7 @@ fn make(
         errhandler: Slot::new(Handler::FATAL),
         old_faults: guard::reported_faults().into(),
     };
+    rollback::note_new(&window);
     handle.set(WINDOWS.insert(window)?);
     Ok(())
 }

@@ -12,7 +12,7 @@ use shoal::{Rank, raw};
 use shoal_checkpoint::WindowUse;
 use shoal_os::Region;
 
-use super::{WINDOWS, Window};
+use super::{WINDOWS, Window, young_windows};
 use crate::env::init;
 use crate::error::Result;
 use crate::guard::lock;
@@ -38,6 +38,10 @@ fn bit_of(window: &Window) -> u64 {
     1 << (window.raw.comm().number() % u64::from(u64::BITS))
 }
 
+pub fn note_new(window: &Window) {
+    young_windows::add(bit_of(window), window.raw.comm().size());
+}
+
 /// For an array that has been restored. Returns the windows in which it may lie.
 pub fn note_restore(array: &Region) -> Result<u64> {
     let (windows, collectives) = (WINDOWS.handles_but(&[]), init::get()?.collectives_called());
@@ -52,14 +56,19 @@ pub fn note_restore(array: &Region) -> Result<u64> {
         raw.flavour() == Flavour::Dynamic
             || raw.mapped(raw.comm().rank()).is_some_and(|part| !part.is_empty() && overlaps(part))
     };
-    let bit = |window: &Window| if !array.is_empty() && may_hold(window) { bit_of(window) } else { 0 };
+    young_windows::note_protect();
+    let bit = |window: &Window| {
+        let bit = if !array.is_empty() && may_hold(window) { bit_of(window) } else { 0 };
+        young_windows::note_restore(bit, window.raw.comm().rank());
+        bit
+    };
     Ok(windows.into_iter().flat_map(|window| WINDOWS.inspect(window, bit)).fold(0, |set, bit| set | bit))
 }
 
 /// While this holds, every access must be [noted](note_access).
 #[inline(always)]
 pub fn is_watching() -> bool {
-    IS_WATCHING.load(Relaxed)
+    IS_WATCHING.load(Relaxed) || young_windows::awaits_access()
 }
 
 #[cold]
@@ -76,12 +85,14 @@ fn with_watch(act: impl FnOnce(&mut Watch)) {
 /// The message may say that its sender is ready.
 #[inline(always)]
 pub fn note_message(comm: &raw::Comm, source: Rank) {
-    if is_watching() {
+    young_windows::note_news();
+    if IS_WATCHING.load(Relaxed) {
         with_watch(|watch| watch.senders.extend([comm.group().process(source)]));
     }
 }
 
 pub fn note_fence(window: &Window) {
+    young_windows::note_news();
     if is_watching() {
         with_watch(|watch| watch.fenced_windows |= bit_of(window));
     }
@@ -92,6 +103,7 @@ pub fn note_access(window: &Window, target: Rank) {
     let comm = window.raw.comm();
     // After `MPI_Win_start`, the target itself has said that it is ready.
     let is_ready = target == comm.rank() || window.is_started();
+    young_windows::note_access(bit_of(window), (!is_ready).then_some(target));
     with_watch(|watch| {
         if !is_ready {
             let has_heard = watch.senders.contains(&comm.group().process(target));
@@ -103,6 +115,7 @@ pub fn note_access(window: &Window, target: Rank) {
 
 /// Moves what has been noted of this rank's accesses into `record`.
 pub fn take_accesses(record: &mut WindowUse) {
+    young_windows::take(record);
     record.accessed_early |= ACCESSED_EARLY.swap(0, Relaxed);
     record.accessed_on_a_message |= ACCESSED_ON_A_MESSAGE.swap(0, Relaxed);
 }

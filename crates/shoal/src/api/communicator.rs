@@ -69,6 +69,16 @@ impl<'job> Communicator<'job> {
         self.raw.has_been_used()
     }
 
+    /// Whether it is the communicator that joining the job gave.
+    pub fn is_world(&self) -> bool {
+        self.raw.is_world()
+    }
+
+    /// Makes it the job's [world](super::Job::world). That is for the end of the resilient loop, and only the first call counts.
+    pub fn become_world(&self) {
+        self.job.last_world.get_or_init(|| self.raw.clone());
+    }
+
     /// What errors call this process's node.
     pub fn node_name(&self) -> &str {
         self.job.node_name()

@@ -29,9 +29,9 @@ pub fn init() -> Result<Job> {
 }
 
 impl Job {
-    /// All ranks of the job. For a replacement, the communicator that it was recruited into.
+    /// All ranks of the job. For a replacement, the communicator that it was recruited into. After the resilient loop, those of its last pass.
     pub fn world(&self) -> Communicator<'_> {
-        Communicator { job: &self.raw, raw: self.world.clone() }
+        Communicator { job: &self.raw, raw: self.raw.last_world.get().unwrap_or(&self.world).clone() }
     }
 
     /// What errors call this process's node.
@@ -51,13 +51,13 @@ impl Job {
 
     /// Which ranks of the [`world`](Self::world) share a node.
     pub fn layout(&self) -> Arc<Layout> {
-        self.raw.layout()
+        self.world().raw.group().layout().clone()
     }
 
     /// Forces an algorithm on the [`world`](Self::world) as `SHOAL_ALGORITHM` does, or with `None` leaves the choice to the
     /// cost model. It is a collective of the world, and fails if the names differ or another is in flight.
     pub fn set_algorithm(&self, name: Option<&str>) -> Result<()> {
-        Ok(self.world.set_algorithm(name)?)
+        Ok(self.world().raw.set_algorithm(name)?)
     }
 
     /// Leaves the job in good order. It fails if a rank died or fell silent before it had finalized, or a message was lost

@@ -28,6 +28,8 @@ pub struct Job {
     is_replacement: bool,
     replaces_rank_0: bool,
     program: Option<usize>,
+    /// The communicator with which the resilient loop has ended.
+    pub(crate) last_world: std::sync::OnceLock<Arc<Comm>>,
 }
 
 impl Job {
@@ -110,7 +112,12 @@ impl Job {
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
         speak_as(world.rank());
         let replaces_rank_0 = is_replacement && world.rank() == 0;
-        Ok((Self { runtime, process, node_name, is_replacement, replaces_rank_0, program }, world, alone))
+        let last_world = Default::default();
+        Ok((
+            Self { runtime, process, node_name, is_replacement, replaces_rank_0, program, last_world },
+            world,
+            alone,
+        ))
     }
 
     /// This process's number in the job.

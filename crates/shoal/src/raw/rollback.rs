@@ -109,6 +109,10 @@ impl Comm {
         self.runtime.poll(|engine| engine.vacancies(self.comm))
     }
 
+    pub(crate) fn is_world(&self) -> bool {
+        self.runtime.with(|engine| engine.world()) == Some(self.comm)
+    }
+
     /// Whether this process has called a collective on it, or sent a message.
     pub(crate) fn has_been_used(&self) -> bool {
         self.runtime.with(|engine| engine.has_used(self.comm))

@@ -1,13 +1,14 @@
-! A table of sources is opened before the loop. Each pass reads all of it, and forgets to rewind. Rank 1 crashes once.
+! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Unit 10 is opened before the loop.
+! With a second argument, it rewinds first. Rank 1 crashes once.
 program sources
   use mpi_f08
   implicit none
+  integer, save :: unit
+  character(8) :: word
   call MPI_Init()
-  if (command_argument_count() == 0) then
-    open (10, file='sources', status='old')
-  else
-    open (10, file='sources', status='old', action='read')
-  end if
+  call get_command_argument(1, word)
+  read (word, *) unit
+  if (unit == 10) open (unit, file='sources', status='old')
   call MPIX_Run_resilient(model)
   call MPI_Finalize()
 contains
@@ -17,9 +18,10 @@ contains
     logical :: is_spare
     call MPI_Comm_rank(MPI_COMM_WORLD, rank)
     call MPIX_Is_replacement(is_spare)
+    if (command_argument_count() == 2) rewind (unit)
     inflow = 0
-    do
-      read (10, *, iostat=status) source
+    do while (rank == 0)
+      read (unit, *, iostat=status) source
       if (status /= 0) exit
       inflow = inflow + source
     end do
