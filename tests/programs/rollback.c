@@ -493,10 +493,16 @@ static void unwound(void) {
     plain();
 }
 
+/* It prints nothing before its result. See `run_pass`. */
+static void late_result(void) {
+    MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+    fputs("result ", stdout);
+}
+
 static int run_pass(void *model) {
     MPIX_Checkpoint_protect("step", &step, 1, setting("RETYPED") ? MPI_DOUBLE : MPI_LONG);
     first_step = step;
-    if (rank == 0)
+    if (rank == 0 && ((Case *)model)->run != late_result)
         printf("from %ld\n", step);
     ((Case *)model)->run();
     return MPI_SUCCESS;
@@ -511,7 +517,7 @@ int main(int argc, char **argv) {
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
-        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore),
+        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

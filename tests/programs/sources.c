@@ -1,4 +1,5 @@
-/* Rank 0 has the sources 1 to 4 on its standard input, and rank 1 crashes once. The argument says how rank 0 reads:
+/* Rank 0 has the sources 1 to 4 on its standard input, or in the file of the second argument. Rank 1 crashes once.
+ * The first argument says how rank 0 reads:
  *
  *   again   all of them in each pass
  *   cycles  the same, but it rewinds if it finds none
@@ -50,6 +51,8 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     habit = argv[1];
+    if (argc > 2)
+        stdin = fopen(argv[2], "r");
     if (does("once closes"))
         level = read_sources(1);
     MPIX_Run_resilient(model, NULL);

@@ -128,6 +128,15 @@ fn a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint() {
 }
 
 #[test]
+fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
+    let site = Site::new();
+    let run = site.run("VICTIMS=1 OTHER_DISK=1 STOP=6", "plain");
+    assert!(run.stdout.contains("failed 6"), "{run}");
+    site.shell("! ls -d saved/*/3-*");
+    site.assert_resumes("plain", "4");
+}
+
+#[test]
 fn the_checkpoint_stays_if_one_rank_fails_to_finalize() {
     let site = Site::new();
     assert_failed(&site.run("", "fails_after_the_loop"), "MPI_Finalize");
@@ -308,4 +317,11 @@ fn a_new_job_removes_what_dead_jobs_have_half_written() {
     site.shell("rm saved/*/1-*/confirmed saved/*/1-*/rank-0");
     assert_finished(&site.run("", "plain"));
     site.shell("! find saved | grep rank-");
+}
+
+#[test]
+fn the_checkpoint_stays_if_the_launcher_cannot_write_the_result() {
+    let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
+    let job = format!("{} run -n 2 -- {} late_result", shoal.display(), program.path().display());
+    site.shell(&format!("! SHOAL_CHECKPOINT_DIR=saved {job} > /dev/full && ls saved/*/*/confirmed"));
 }

@@ -153,12 +153,12 @@ fn rewinding_at_a_false_end_hides_no_read() {
 
 #[test]
 fn a_stream_that_was_not_read_after_a_recovery_may_be_closed() {
-    assert_eq!(read_sources(&Program::test("sources"), "exec $0 closes < sources").value("level"), "3");
+    assert_eq!(read_sources(&Program::test("sources"), "exec $0 closes sources").value("level"), "3");
 }
 
 #[test]
 fn after_the_loop_a_stream_is_where_the_passes_have_left_it() {
-    for input in FILE_AND_PIPE {
+    for input in FILE_AND_PIPE.into_iter().chain(["sources"]) {
         assert_eq!(
             read_sources(&Program::test("sources"), &format!("exec $0 once {input}")).value("level"),
             "10"

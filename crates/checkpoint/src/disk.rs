@@ -113,18 +113,28 @@ impl Disk {
     pub fn remove_half_written(&self) -> Result {
         for run in self.runs()?.into_iter().filter(|&run| self.probe_hold(run).is_ok()) {
             for label in self.labels(run)? {
-                // A job that is replacing its rank 0 holds no lock. Without its mark, no count of its can end in a confirmation.
-                let folder = self.folder(label);
-                for mark in list(&folder)?.iter().filter(|name| name.starts_with(COUNTING)) {
-                    ignoring(io::ErrorKind::NotFound, fs::remove_file(folder.join(mark)))
-                        .map_err(cannot("remove", &folder))?;
-                }
-                if !exists(&folder.join(CONFIRMED))? && self.count(label)? < label.ranks {
+                // A job that is replacing its rank 0 holds no lock.
+                if self.forestall(label)? && self.count(label)? < label.ranks {
                     self.remove(label)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Keeps any count that has begun from confirming the checkpoint. Returns false if one has done so.
+    fn forestall(&self, label: Label) -> Result<bool> {
+        let folder = self.folder(label);
+        for mark in list(&folder)?.iter().filter(|name| name.starts_with(COUNTING)) {
+            ignoring(io::ErrorKind::NotFound, fs::remove_file(folder.join(mark)))
+                .map_err(cannot("remove", &folder))?;
+        }
+        Ok(!exists(&folder.join(CONFIRMED))?)
+    }
+
+    /// For a checkpoint whose write has failed, unless an earlier rank 0 has confirmed it.
+    pub fn remove_unconfirmed(&self, label: Label) -> Result {
+        if self.forestall(label)? { self.remove(label) } else { Ok(()) }
     }
 
     /// Returns once the image would outlive a loss of power.

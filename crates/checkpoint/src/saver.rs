@@ -16,7 +16,7 @@ use shoal::init::settings::{Resume, Settings};
 use shoal::{Communicator, InPlace, Operation};
 
 use crate::disk::Disk;
-use crate::error::{Result, fail};
+use crate::error::{Error, ErrorKind, Result, fail};
 use crate::image::{Image, Label};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
 use crate::run::{Run, choose_origin};
@@ -299,6 +299,11 @@ impl Saver {
             }
         }
         self.start_tidying(comm, (!is_counted).then_some(label));
+        // Only the job's first ranks are known to share the disk, and a new rank 0 may tidy another.
+        if !is_counted && first_rank(comm, !comm.is_replacement())? == Some(comm.rank()) && comm.rank() > 0 {
+            let disk = self.disk.clone();
+            self.queue_tidying(move || disk.remove_unconfirmed(label));
+        }
         Ok(Review { is_idle: false, any_flag })
     }
 
@@ -371,6 +376,9 @@ impl Saver {
         Ok(move || {
             let error = match first_absent {
                 Some(absent) => error.filter(|_| absent == rank),
+                None if !shoal::progress::ending::await_output() => {
+                    Some(Error::Final(ErrorKind::Io, format!("the output of rank {rank} may be lost")))
+                }
                 None => run.disk.sign_out(label, rank).then(|| run.remove().err()).flatten(),
             };
             if let Some(error) = error {

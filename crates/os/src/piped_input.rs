@@ -19,7 +19,12 @@ use crate::tripwire::ReadArea;
 pub(crate) const ADVICE: &str = "a recovery cannot bring back what a pass has read from standard input, so read that before the loop, or from a file";
 
 unsafe extern "C" {
-    static stdin: *mut ReadArea;
+    /// A program may make `stdin` point elsewhere.
+    static mut _IO_2_1_stdin_: ReadArea;
+}
+
+fn stdin() -> *mut ReadArea {
+    &raw mut _IO_2_1_stdin_
 }
 
 /// All that a read could change. So can the writer, which is why a change alone fails nothing.
@@ -43,7 +48,7 @@ impl Gauge {
             is_closed: poll(&mut events, Some(&Timespec::default())) == Ok(1),
             waiting_bytes: rustix::io::ioctl_fionread(input).ok()?,
             // SAFETY: glibc never frees it. A thread that waits for input would hold its lock for good.
-            buffer: unsafe { stdin.read_volatile() },
+            buffer: unsafe { stdin().read_volatile() },
         })
     }
 
@@ -70,7 +75,7 @@ impl Withdrawn {
             buffer = Some(*area);
             area.next = area.end;
             // SAFETY: it is the start of the stream. A read would stop at the flag for the end of the file.
-            unsafe { libc::clearerr(stdin.cast()) };
+            unsafe { libc::clearerr(stdin().cast()) };
         });
         if let Some(units) = Units::find() {
             units.rewind_input();
@@ -101,9 +106,9 @@ fn make_input(file: BorrowedFd) -> io::Result<()> {
 fn with_buffer(act: impl FnOnce(&mut ReadArea)) {
     // SAFETY: the stream is locked meanwhile.
     unsafe {
-        if ftrylockfile(stdin.cast()) == 0 {
-            act(&mut *stdin);
-            funlockfile(stdin.cast());
+        if ftrylockfile(stdin().cast()) == 0 {
+            act(&mut *stdin());
+            funlockfile(stdin().cast());
         }
     }
 }

@@ -358,7 +358,9 @@ impl<'job> Supervisor<'job> {
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
-            Event::ReceiptDue(node) => self.proxies.order(node, &Order::Receipt),
+            Event::ReceiptDue(node) => {
+                self.proxies.order(node, &Order::Receipt { is_whole: self.loss.is_none() })
+            }
             Event::Flushed => {}
             Event::Left { is_orderly } => {
                 self.proxies_present -= 1;

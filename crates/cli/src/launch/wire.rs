@@ -52,8 +52,10 @@ pub enum Order {
     Restart(Rank),
     /// Starts a new spare in the place of a rank that has ended.
     Respawn(Rank),
-    /// All output before the oldest [`Report::WantsReceipt`] has been written.
-    Receipt,
+    /// All output before the oldest [`Report::WantsReceipt`] has been written, or else the job's is not whole.
+    Receipt {
+        is_whole: bool,
+    },
     /// Kills any rank that is still there, waits for what the ranks have left running, and leaves.
     Finish(Pace),
     /// The user wants the job over, so it is not to wait until other machines have heard of deaths here.

@@ -96,6 +96,11 @@ impl Client {
         let _ = self.tell(request);
     }
 
+    pub(super) fn flush(&mut self) -> Result<(), Error> {
+        self.deadline = Instant::now() + crate::limits::FLUSH;
+        self.ask("flush", "flush_ack").map(drop)
+    }
+
     /// Sends a request in one write, which Slurm insists on.
     fn tell(&mut self, request: &str) -> Result<(), Error> {
         let line = format!("cmd={request}\n");

@@ -34,6 +34,8 @@ pub enum Action {
     Recovered(Vec<Range<usize>>),
     /// [`Status::Ending`](super::Status::Ending).
     Ending(u8),
+    /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
+    Flush,
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -75,6 +77,11 @@ impl Server {
         format!("cmd=appnum appnum={number}\n")
     }
 
+    /// The reply to [`Action::Flush`].
+    pub fn receipt(is_whole: bool) -> &'static str {
+        if is_whole { "cmd=flush_ack rc=0\n" } else { "cmd=flush_ack rc=-1\n" }
+    }
+
     /// Takes the first request off what a rank has sent, if all of it is there.
     pub fn next_action(&mut self, unread: &mut Vec<u8>) -> Option<Action> {
         match Line::take(unread) {
@@ -99,6 +106,7 @@ impl Server {
             "get_appnum" => return Some(Action::Program),
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
+            "flush" => return Some(Action::Flush),
             "withdraw" => return Some(Action::Withdraw),
             "starting" => return Some(Action::Starting),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),

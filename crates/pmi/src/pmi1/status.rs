@@ -76,6 +76,11 @@ impl StatusChannel {
         }
     }
 
+    /// Waits until the launcher has written the lines that this rank has printed. Returns whether it has lost none of the job's.
+    pub fn await_output(&mut self) -> bool {
+        self.0.flush().is_ok()
+    }
+
     fn list(&mut self, command: &str, processes: &[usize]) {
         let runs = processes.chunk_by(|one, next| one + 1 == *next);
         let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();

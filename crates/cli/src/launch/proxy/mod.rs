@@ -7,7 +7,7 @@ pub mod session;
 mod standby;
 mod wrapped;
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -58,7 +58,8 @@ struct Proxy {
     pipes: OwnedFd,
     /// Output that has been sent since the last request for a receipt.
     unreceipted_bytes: usize,
-    receipts_owed: usize,
+    /// Each with the child rank that waits for it, if one does.
+    receipts_owed: VecDeque<Option<usize>>,
     /// Indexed by the tokens given to either epoll.
     sources: Vec<Source>,
     child_ranks: Vec<ChildRank>,
@@ -137,7 +138,7 @@ impl Proxy {
             epoll,
             pipes,
             unreceipted_bytes: 0,
-            receipts_owed: 0,
+            receipts_owed: VecDeque::new(),
             sources,
             child_ranks,
             server,
@@ -245,7 +246,11 @@ impl Proxy {
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
             Order::Respawn(rank) => self.respawn(rank),
-            Order::Receipt => self.receipts_owed -= 1,
+            Order::Receipt { is_whole } => {
+                if let Some(child) = self.receipts_owed.pop_front().flatten() {
+                    self.child_ranks[child].session.give_receipt(is_whole);
+                }
+            }
             Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
@@ -480,6 +485,12 @@ impl Proxy {
                         self.poll_within(interval);
                     }
                 }
+                Request::Flush => {
+                    self.forward_pending(child);
+                    let rest = self.child_ranks[child].lines[Stream::Output as usize].take_unfinished();
+                    self.report_output(child, Stream::Output, rest);
+                    self.ask_for_receipt(Some(child));
+                }
                 Request::Barrier => self.enter_barrier(child),
                 Request::Note(statement) => self.report(Report::Said(rank, statement)),
                 Request::Unknown(line) => {
@@ -500,7 +511,7 @@ impl Proxy {
     }
 
     fn is_supervisor_behind(&self) -> bool {
-        self.receipts_owed >= 2
+        self.receipts_owed.len() >= 2
     }
 
     /// Reads some of the pipes that have something. Epoll takes them in turn.
@@ -541,9 +552,14 @@ impl Proxy {
         self.unreceipted_bytes += bytes.len();
         self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
         if self.unreceipted_bytes >= RECEIPT_BYTES {
-            (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
-            self.report(Report::WantsReceipt);
+            self.ask_for_receipt(None);
         }
+    }
+
+    fn ask_for_receipt(&mut self, child: Option<usize>) {
+        self.unreceipted_bytes = 0;
+        self.receipts_owed.push_back(child);
+        self.report(Report::WantsReceipt);
     }
 
     /// If the supervisor has gone, the event loop will find the end of its stream.

@@ -39,6 +39,8 @@ pub enum Request {
     /// This process has taken the rank's place.
     Init(Pid),
     Barrier,
+    /// It waits for [`Session::give_receipt`].
+    Flush,
     Note(Statement),
     Unknown(String),
 }
@@ -103,6 +105,10 @@ impl Session {
         self.reply(Server::RELEASE);
     }
 
+    pub fn give_receipt(&mut self, is_whole: bool) {
+        self.reply(Server::receipt(is_whole));
+    }
+
     /// Reads once, answers what can be answered here, and returns the other requests.
     pub fn serve(&mut self, server: &mut Server, chunk: &mut [u8]) -> Vec<Request> {
         let mut sender = None;
@@ -139,6 +145,7 @@ impl Session {
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
+                Action::Flush => requests.push(Request::Flush),
                 Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());

@@ -80,6 +80,8 @@ fn attend(mut command: Command) -> io::Result<Ending> {
             match request {
                 Request::Note(statement) => Record::Said(statement).send(),
                 Request::Barrier => Record::Starts.send(),
+                // Slurm has no way back from the launcher to a task.
+                Request::Flush => session.give_receipt(true),
                 Request::Init(_) | Request::Unknown(_) => {}
             }
         }

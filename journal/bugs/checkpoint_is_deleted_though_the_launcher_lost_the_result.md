@@ -1,0 +1,15 @@
+# The checkpoint was removed though the launcher had lost the result
+
+Found by a model that wrote none of the code, testing checkpoints.
+
+**How it showed.** The disk of `shoal run > log` was full. The launcher failed the job, but the ranks had finalized and removed the checkpoint.
+
+**Cause.** Nothing waited for the launcher to write what the ranks had printed.
+
+**Fix.** Before a rank signs out of the checkpoint's folder, it asks the launcher for a receipt for its output. Without one, the checkpoint stays. Leaving the removal to the launcher was rejected: a script's second program would find the first one's checkpoint.
+
+**Test.** `the_checkpoint_stays_if_the_launcher_cannot_write_the_result` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+
+**Cost.** With checkpoints on disk, `MPI_Finalize` waits up to 20 s for a reader that has stalled.
+
+**Still open.** [Under `srun`](../../tests/known/srun_loses_the_result_and_the_checkpoint) and other launchers, no receipt can come back to a rank.
