@@ -1,17 +1,12 @@
-# `fork` deadlocks with a thread that makes a window under the program's own fork-safe mutex
+# `fork` deadlocked with a thread that made a window under the program's own fork-safe mutex
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/fork_deadlocks_with_a_programs_atfork_lock) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing the fixes to windows.
 
-**Kind:** a valid program hangs, with no fault. New in 2863e0e2; the last release runs it right.
+**How it showed.** A program guards MPI with a mutex, and has called `pthread_atfork(lock, unlock, unlock)`. One thread forked while the other was in its second `MPI_Win_allocate`. Both hung. The release 8e622f71 ran it right.
 
-**Promise:** P38, P59 and P158.
+**Cause.** [The fix for forked children](child_of_a_left_out_rank_spoils_a_window.md) held the lock of the list of windows across `fork`, and so while the program's handlers waited for their mutex.
 
-**What happens:** A program under `MPI_THREAD_SERIALIZED` guards MPI with a mutex, and has called `pthread_atfork(lock, unlock, unlock)`. One thread forks to run a command
-while the other is in its second `MPI_Win_allocate`. Both hang, with no error.
+**Fix.** Nothing is locked across a fork. Each change of the list is one store, so a child's copy is always whole, and the child frees the lock (`crates/os/src/fork_safe_list.rs`).
+Registering the handlers at load was not built: it would miss a program that loads Shoal by `dlopen`.
 
-**Control:** The fork comes after that call.
-
-**Cause** (read): `before_fork` in crates/os/src/quarantine.rs is registered with the first window, so it runs *before* the program's handlers. It holds `MAPPINGS`, with all signals blocked,
-while those wait for the program's mutex. The mutex's holder waits for `MAPPINGS` in `cover`. Freeing a window and `impose` take that lock too.
-
-**Suggested fix:** Hold no lock across a fork: let the child read a list that is consistent at all times. Registering the handlers as the library loads would mend most programs.
+**Test.** `windows_come_and_go_while_a_fork_waits_for_the_programs_mutex` in `tests/suite/window_completion.rs`. Its job hangs without the fix.

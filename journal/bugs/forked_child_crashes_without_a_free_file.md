@@ -1,16 +1,11 @@
-# A forked child gets SIGSEGV, with no word of why, if the rank has no free descriptor
+# A forked child died of SIGSEGV if the rank had no free descriptor
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/forked_child_crashes_without_a_free_file) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing the fixes to windows.
 
-**Kind:** a crash with no fault. New in 2863e0e2; the last release runs it right.
+**How it showed.** A rank at its limit on open files forked a helper, which died as it stored in a shared window. So did a daemon after `closefrom(3); fork()`. The release 8e622f71 ran both right.
 
-**Promise:** P158. docs/windows.md lists when a child can only read, and this is not among the cases.
+**Cause.** A child must open the node's file to [list itself](child_of_a_left_out_rank_spoils_a_window.md). If it could not, its windows were made read-only.
 
-**What happens:** A rank at its limit on open files forks a helper, which stores in a shared window. The helper dies of SIGSEGV, its result is missing, Shoal prints nothing, and the job's status is 0.
-A daemon's usual `closefrom(3); fork()` ends likewise. That one is documented, but just as silent.
+**Fix.** The child raises its soft limit for that one call. If no number is free below the hard limit either, it closes its own descriptor of the file. Without one, it opens the file by the rank's descriptor in `/proc`.
 
-**Control:** Descriptors are free.
-
-**Cause** (read): `Offspring::enrol` must open a file. If that fails, `after_fork_in_child` makes the windows read-only.
-
-**Suggested fix:** Have the child close one of Shoal's own descriptors first, as it has no use for them. Print a line when stores are forbidden.
+**Test.** `a_child_can_store_though_descriptors_are_closed_or_used_up` in `tests/suite/window_completion.rs`. Its job fails without the fix.

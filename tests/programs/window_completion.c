@@ -5,6 +5,8 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
 #include <wchar.h>
 
 static MPI_Win window;
@@ -251,6 +253,62 @@ static void stores_of_a_failed_ranks_offspring(void) {
     size--;
 }
 
+/* Whether a child can store `value`, and the parent sees it. */
+static bool child_stores(volatile int *word, int value) {
+    int status;
+    pid_t child = fork();
+    if (!child)
+        *word = value, _exit(0);
+    return waitpid(child, &status, 0) == child && status == 0 && *word == value;
+}
+
+static void forks_without_descriptors(void) {
+    int *word = allocate(sizeof(int)), status, files[1024], count = 0;
+    if (!fork())
+        closefrom(3), _exit(!child_stores(word, 1));
+    CHECK(wait(&status) > 0 && status == 0 && *word == 1, "with all descriptors closed");
+    for (int value = 2; value <= 3; value++) {
+        struct rlimit limit;
+        while ((files[count] = dup(2)) >= 0)
+            count++;
+        CHECK(child_stores(word, value), "at the %s limit", value == 2 ? "soft" : "hard");
+        getrlimit(RLIMIT_NOFILE, &limit);
+        setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_max, limit.rlim_max});
+    }
+    while (count)
+        close(files[--count]);
+    MPI_Win_free(&window);
+}
+
+static pthread_mutex_t programs_mutex = PTHREAD_MUTEX_INITIALIZER;
+static atomic_bool is_forking;
+
+static void lock_for_fork(void) { is_forking = true, pthread_mutex_lock(&programs_mutex); }
+
+static void unlock(void) { pthread_mutex_unlock(&programs_mutex); }
+
+static void *fork_a_helper(void *word) {
+    CHECK(child_stores(word, 1), "after the wait for the mutex");
+    return NULL;
+}
+
+/* A thread waits for the program's mutex inside `fork`, while the holder makes and frees a window. */
+static void window_under_a_mutex_that_fork_takes(void) {
+    pthread_t thread;
+    pthread_atfork(lock_for_fork, unlock, unlock);
+    int *word = allocate(sizeof(int));
+    MPI_Win first = window;
+    pthread_mutex_lock(&programs_mutex);
+    pthread_create(&thread, NULL, fork_a_helper, word);
+    while (!is_forking)
+        usleep(1000);
+    allocate(sizeof(int));
+    MPI_Win_free(&window);
+    unlock();
+    pthread_join(thread, NULL);
+    MPI_Win_free(&first);
+}
+
 static atomic_bool is_over;
 
 static void *keep_clearing(void *first_word) {
@@ -355,7 +413,8 @@ int main(int argc, char **argv) {
                           CASE(gets_while_the_window_fails), CASE(free_without_a_member),
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
-                          CASE(test_after_a_barrier),
+                          CASE(test_after_a_barrier), CASE(forks_without_descriptors),
+                          CASE(window_under_a_mutex_that_fork_takes),
                           CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

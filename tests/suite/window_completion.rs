@@ -72,6 +72,17 @@ fn the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed() {
 }
 
 #[test]
+fn a_child_can_store_though_descriptors_are_closed_or_used_up() {
+    let job = Program::test("window_completion").job("forks_without_descriptors").layout("1x2");
+    job.open_files(256).run().assert_passed();
+}
+
+#[test]
+fn windows_come_and_go_while_a_fork_waits_for_the_programs_mutex() {
+    run("1x2", "window_under_a_mutex_that_fork_takes").assert_passed();
+}
+
+#[test]
 fn a_barrier_does_not_overtake_the_end_of_an_access_epoch() {
     let job = Program::test("window_completion").job("test_after_a_barrier 100").layout("2,3");
     job.options("--loss 2").run().assert_passed();

@@ -175,6 +175,14 @@ fn with_limit_raised<T>(usual: rlimit, call: impl FnOnce() -> T) -> Option<T> {
     Some(outcome)
 }
 
+/// Lets `call` open files up to the hard limit. Only for a process with one thread.
+pub fn with_hard_limit<T>(call: impl FnOnce() -> T) -> T {
+    let usual = swap_limit(None).and_then(|it| swap_limit(Some(rlimit { rlim_cur: it.rlim_max, ..it })));
+    let outcome = call();
+    swap_limit(usual);
+    outcome
+}
+
 fn ceiling(limit: rlimit) -> u64 {
     limit.rlim_max.min(HIGHEST_DESCRIPTOR)
 }

@@ -14,6 +14,7 @@ pub mod dry_run;
 pub mod exit;
 mod file_limit;
 pub mod fork;
+mod fork_safe_list;
 pub mod fortran_units;
 mod hints;
 pub mod hwloc;

@@ -3,13 +3,10 @@
 //! Each locks one byte of a file that the node shares, at an offset made of the rank's number and its own pid. A mapping keeps
 //! the lock, so that lasts exactly until the process ends or runs another program, whatever descriptors it closes.
 
-use std::ffi::CStr;
-use std::io::Write;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::{mem, process, ptr};
 
-use rustix::fs::{Mode, OFlags, open};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 use rustix::process::{Pid, getppid};
 
@@ -25,22 +22,19 @@ pub struct Offspring<'a> {
 }
 
 impl Offspring<'_> {
-    /// Lists this process, which has just been forked, and so must not allocate. Returns whether the list is still open, or
-    /// `None` if the process could not be listed.
+    /// Lists this process, which has just been forked, and so must not allocate. It must have opened the file itself.
+    /// Returns whether the list is still open, or `None` if the process could not be listed.
     pub(crate) fn enrol(self) -> Option<bool> {
         // The parent has no pid if this process is in a new namespace, where its own means nothing to the others.
         getppid()?;
-        let mut path = [0; 32];
-        write!(&mut path[..], "/proc/self/fd/{}", self.file.as_raw_fd()).ok()?;
-        let path = CStr::from_bytes_until_nul(&path).ok()?;
-        let own = open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        mem::forget(RangeLock::try_new(own.as_fd(), self.byte_of(process::id())).ok()?);
+        mem::forget(RangeLock::try_new(self.file, self.byte_of(process::id())).ok()?);
         // SAFETY: the kernel chooses the address, and nothing touches the page.
         unsafe {
-            let page = mm::mmap(ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::SHARED, &own, 0).ok()?;
+            let page =
+                mm::mmap(ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::SHARED, self.file, 0).ok()?;
             mm::madvise(page, 1, Advice::LinuxDontFork).ok()?;
         }
-        Some(!is_locked(own.as_fd(), self.byte_of(0)).ok()?)
+        Some(!is_locked(self.file, self.byte_of(0)).ok()?)
     }
 
     /// Closes the list and reads it. Any process that it lacks finds it closed.

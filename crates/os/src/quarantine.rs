@@ -4,20 +4,22 @@
 //! the handler maps private memory over the shared. So the process still finds its data there, and nobody sees its stores.
 //! The same is done to its [offspring](crate::offspring), which has inherited the memory and the handler.
 
-use std::cell::Cell;
-use std::collections::LinkedList;
-use std::ffi::{c_int, c_void};
-use std::mem::ManuallyDrop;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::ffi::{CStr, c_int, c_void};
+use std::fmt::Display;
+use std::io::Write;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fs, mem, process, ptr};
 
-use rustix::fs::fstat;
+use rustix::fs::{Mode, OFlags, Stat, fstat, open, stat};
+use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
 use rustix::process::Pid;
 
+use crate::file_limit::with_hard_limit;
+use crate::fork_safe_list::ForkSafeList;
 use crate::offspring::Offspring;
 use crate::{Region, Sibling};
 
@@ -36,15 +38,31 @@ pub(crate) struct Action {
     pub mask: u64,
 }
 
-/// The list that this process's children join. It is set as the handlers are installed.
-static OFFSPRING: OnceLock<(Option<KnownFile>, usize)> = OnceLock::new();
+/// Set as the handlers are installed.
+static ANCESTOR: OnceLock<Option<Ancestor>> = OnceLock::new();
 static GLIBCS_HANDLER: AtomicUsize = AtomicUsize::new(0);
-/// A list, since that can be changed without calling the allocator, whose lock a thread may hold as the signal comes.
-static MAPPINGS: Mutex<LinkedList<Shared>> = Mutex::new(LinkedList::new());
+static MAPPINGS: ForkSafeList<Shared> = ForkSafeList::new();
 
-thread_local! {
-    /// Held across a fork, so that the child does not inherit the lock from a thread that it lacks.
-    static FORKING: Cell<Option<ManuallyDrop<Locked>>> = const { Cell::new(None) };
+/// The rank whose [`Offspring`] a forked process joins.
+struct Ancestor {
+    pid: u32,
+    file: KnownFile,
+    local: usize,
+}
+
+impl Ancestor {
+    /// Opens the list's file anew, in a process that has just been forked. If that has no descriptor of it, the rank's serves.
+    fn open_file(&self) -> Option<OwnedFd> {
+        with_hard_limit(|| {
+            match self.file.reopen("self") {
+                Ok(own) => return Some(own),
+                // SAFETY: `reopen` has found that the descriptor is the library's, which checks it before each use in a child.
+                Err(Errno::MFILE) => unsafe { rustix::io::close(self.file.number) },
+                Err(_) => {}
+            }
+            self.file.reopen(self.pid).ok()
+        })
+    }
 }
 
 struct Shared {
@@ -72,6 +90,19 @@ impl KnownFile {
         // SAFETY: a number that has been closed fails the check.
         Some(unsafe { BorrowedFd::borrow_raw(self.number) }).filter(|&file| Self::new(file) == Some(*self))
     }
+
+    /// Opens the file by the descriptor that `process` has, and never another file. It does not allocate.
+    fn reopen(&self, process: impl Display) -> Result<OwnedFd, Errno> {
+        let mut path = [0; 40];
+        write!(&mut path[..], "/proc/{process}/fd/{}", self.number).map_err(|_| Errno::NAMETOOLONG)?;
+        let path = CStr::from_bytes_until_nul(&path).map_err(|_| Errno::NAMETOOLONG)?;
+        let check = |about: Stat| {
+            ((about.st_dev, about.st_ino) == (self.device, self.inode)).then_some(()).ok_or(Errno::BADF)
+        };
+        check(stat(path)?)?;
+        let own = open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+        check(fstat(&own)?).map(|()| own)
+    }
 }
 
 /// Takes the mapping at this address off the list when it is dropped.
@@ -80,13 +111,12 @@ struct Listing(usize);
 /// Makes whole pages of shared memory private once this process is [put in quarantine](impose). They may lie in a `file`,
 /// at an offset.
 pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>, offspring: Offspring) -> Region {
-    OFFSPRING.get_or_init(|| {
+    ANCESTOR.get_or_init(|| {
         install();
-        (KnownFile::new(offspring.file), offspring.local)
+        Some(Ancestor { pid: process::id(), file: KnownFile::new(offspring.file)?, local: offspring.local })
     });
     let file = file.and_then(|(file, offset)| Some((KnownFile::new(file)?, offset)));
-    let mut entry = LinkedList::from([Shared { memory: memory.clone(), file, is_private: false }]);
-    with_mappings(|mappings| mappings.append(&mut entry));
+    MAPPINGS.push(Shared { memory: memory.clone(), file, is_private: false });
     let listing = Listing(memory.address());
     memory.guarded(listing)
 }
@@ -94,7 +124,7 @@ pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>, offspring: Offspri
 /// Neither `sibling` nor its `offspring` goes on storing in the memory that it has [covered](cover). The pid of one that
 /// `has_ended` could be another's. Nothing is done unless this process has such memory too.
 pub fn impose(sibling: Sibling, has_ended: bool, offspring: Option<Offspring>) {
-    if with_mappings(|mappings| mappings.is_empty()) {
+    if MAPPINGS.is_empty() {
         return;
     }
     if !has_ended {
@@ -118,79 +148,28 @@ fn signal_threads(pid: Pid) {
 
 impl Drop for Listing {
     fn drop(&mut self) {
-        let entry = with_mappings(|mappings| {
-            let mut entry =
-                mappings.split_off(mappings.iter().rposition(|it| it.memory.address() == self.0)?);
-            mappings.append(&mut entry.split_off(1));
-            Some(entry)
-        });
-        drop(entry);
+        MAPPINGS.remove(|it| it.memory.address() == self.0);
     }
-}
-
-fn with_mappings<T>(work: impl FnOnce(&mut LinkedList<Shared>) -> T) -> T {
-    work(&mut Locked::new().mappings)
-}
-
-/// The handler takes the same lock, so it must not run on a thread that has it. The fields are dropped in order.
-struct Locked {
-    mappings: MutexGuard<'static, LinkedList<Shared>>,
-    _mask: FormerMask,
-}
-
-impl Locked {
-    fn new() -> Self {
-        let mask = FormerMask(replace_mask(u64::MAX));
-        Self { mappings: MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner), _mask: mask }
-    }
-}
-
-struct FormerMask(u64);
-
-impl Drop for FormerMask {
-    fn drop(&mut self) {
-        replace_mask(self.0);
-    }
-}
-
-/// Unlike glibc's function, this can block [`SIGNAL`].
-fn replace_mask(mask: u64) -> u64 {
-    let mut former = 0u64;
-    // SAFETY: both sets have the size that is given.
-    unsafe {
-        libc::syscall(
-            libc::SYS_rt_sigprocmask,
-            libc::SIG_SETMASK,
-            &raw const mask,
-            &raw mut former,
-            size_of::<u64>(),
-        )
-    };
-    former
-}
-
-extern "C" fn before_fork() {
-    FORKING.set(Some(ManuallyDrop::new(Locked::new())));
-}
-
-extern "C" fn after_fork_in_parent() {
-    drop(FORKING.take().map(ManuallyDrop::into_inner));
 }
 
 extern "C" fn after_fork_in_child() {
-    let Some(mut locked) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
-    let Some(&(file, local)) = OFFSPRING.get().filter(|_| !locked.mappings.is_empty()) else { return };
-    match file.and_then(|file| Offspring { file: file.if_unchanged()?, local }.enrol()) {
+    // SAFETY: `fork` calls this.
+    unsafe { MAPPINGS.unlock_in_child() };
+    if MAPPINGS.is_empty() {
+        return;
+    }
+    let enrol = |rank: &Ancestor| Offspring { file: rank.open_file()?.as_fd(), local: rank.local }.enrol();
+    match ANCESTOR.get().and_then(Option::as_ref).and_then(enrol) {
         Some(true) => {}
-        Some(false) => enter(&mut locked.mappings),
+        Some(false) => apply(Shared::make_private),
         // Nobody could stop this process later, and a private copy would lose its stores without a word.
-        None => locked.mappings.iter().for_each(Shared::forbid_stores),
+        None => apply(Shared::forbid_stores),
     }
 }
 
-/// Goes into quarantine.
-fn enter(mappings: &mut LinkedList<Shared>) {
-    if !mappings.iter_mut().all(Shared::make_private) {
+/// Ends the process unless the `restraint` works for all its mappings.
+fn apply(restraint: fn(&mut Shared) -> bool) {
+    if !MAPPINGS.all(restraint) {
         // SAFETY: it takes no pointer.
         unsafe { libc::raise(libc::SIGKILL) };
     }
@@ -201,7 +180,7 @@ fn install() {
     let mut action = Action::default();
     // SAFETY: the action has the kernel's layout, and the handlers are written to run at any point of the program.
     unsafe {
-        libc::pthread_atfork(Some(before_fork), Some(after_fork_in_parent), Some(after_fork_in_child));
+        libc::pthread_atfork(None, None, Some(after_fork_in_child));
         libc::syscall(libc::SYS_rt_sigaction, SIGNAL, 0usize, &raw mut action, size_of::<u64>());
         if action.handler > libc::SIG_IGN {
             GLIBCS_HANDLER.store(mem::replace(&mut action.handler, on_signal as Handler as usize), SeqCst);
@@ -227,7 +206,7 @@ pub(crate) fn obey(info: &libc::siginfo_t) -> bool {
             return false;
         }
         let errno = *libc::__errno_location();
-        with_mappings(enter);
+        apply(Shared::make_private);
         *libc::__errno_location() = errno;
     }
     true
@@ -241,9 +220,11 @@ impl Shared {
         self.is_private
     }
 
-    fn forbid_stores(&self) {
+    fn forbid_stores(&mut self) -> bool {
         // SAFETY: the library stores nothing there in a child.
-        _ = unsafe { mm::mprotect(self.start(), self.memory.len(), MprotectFlags::READ) };
+        let outcome = unsafe { mm::mprotect(self.start(), self.memory.len(), MprotectFlags::READ) };
+        // Memory that was marked with `MADV_DONTFORK` is not there at all.
+        matches!(outcome, Ok(()) | Err(Errno::NOMEM))
     }
 
     fn start(&self) -> *mut c_void {
