@@ -3,6 +3,7 @@
 #include "check.h"
 
 #include <complex.h>
+#include <glob.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stddef.h>
@@ -299,14 +300,36 @@ static void flood(void) {
     close_window();
 }
 
+enum { GETS = 100 };
+
+static double number_in(const char *path, const char *format) {
+    double number = 0;
+    FILE *file = fopen(path, "r");
+    if (file)
+        number = fscanf(file, format, &number) == 1 ? number : 0, fclose(file);
+    return number;
+}
+
+/* How long the kernel has kept the job's threads waiting for a core, and the machine's host its average core. */
+static double seconds_without_a_core(void) {
+    glob_t threads;
+    double stolen_ticks = number_in("/proc/stat", "cpu %*s %*s %*s %*s %*s %*s %*s %lf");
+    double seconds = stolen_ticks / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN);
+    glob("/proc/self/task/*/schedstat", 0, NULL, &threads);
+    for (size_t i = 0; i < threads.gl_pathc; i++)
+        seconds += 1e-9 * number_in(threads.gl_pathv[i], "%*s %lf");
+    globfree(&threads);
+    MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_SUM, WORLD);
+    return seconds;
+}
+
 /* After each barrier the last rank computes until rank 0 has put the round's number. Most gets must take under a millisecond
- * meanwhile: both of those that come at once, and of those that find the target's service thread asleep. */
-static void computing(void) {
-    enum { GETS = 100 };
+ * meanwhile: both of those that come at once, and of those that find the target's service thread asleep. That needs free cores,
+ * so this returns false if the job waited for one long enough to add half a millisecond to each get that it is short of. */
+static bool are_gets_quick(long first_round) {
     int last = size - 1, quick[2] = {0, 0};
-    open_window(sizeof(long));
-    MPI_Win_lock_all(0, window);
-    for (long round = 1, word; round <= 2 * GETS; round++) {
+    double earlier = seconds_without_a_core();
+    for (long round = first_round, word; round < first_round + 2 * GETS; round++) {
         MPI_Barrier(WORLD);
         while (rank == last && *(volatile long *)own != round) {}
         if (rank != 0)
@@ -319,7 +342,19 @@ static void computing(void) {
         MPI_Put(&round, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
         MPI_Win_flush(last, window);
     }
-    CHECK(rank != 0 || (quick[0] > GETS / 2 && quick[1] > GETS / 2), "%d and %d were quick", quick[0], quick[1]);
+    double waited = seconds_without_a_core() - earlier;
+    int lacking = GETS / 2 + 1 - (quick[0] < quick[1] ? quick[0] : quick[1]);
+    bool are_quick = lacking <= 0, is_void = waited > lacking * 0.5e-3 && first_round / (2 * GETS) < argument;
+    CHECK(rank != 0 || are_quick || is_void, "%d and %d were quick, with %.3f s of waiting for cores", quick[0], quick[1], waited);
+    MPI_Bcast(&are_quick, 1, MPI_C_BOOL, 0, WORLD);
+    return are_quick;
+}
+
+/* The argument says how many measurements may be void for want of a free core. */
+static void computing(void) {
+    open_window(sizeof(long));
+    MPI_Win_lock_all(0, window);
+    for (long round = 1; !are_gets_quick(round); round += 2 * GETS) {}
     MPI_Win_unlock_all(window);
     close_window();
 }

@@ -47,10 +47,10 @@ fn a_flood_of_accesses_to_a_stopped_target_takes_bounded_memory() {
 
 #[test]
 fn a_get_from_a_target_that_computes_takes_under_a_millisecond() {
-    // The target's service thread needs a free core to wake so soon.
+    // The target's service thread needs a free core to wake so soon, and the machine may have other users.
     for layout in ["2x1", "1x2"] {
         Program::test("one_sided")
-            .job("computing")
+            .job("computing 60")
             .layout(layout)
             .place("block")
             .exclusive()
