@@ -259,3 +259,21 @@ fn a_respawned_process_is_not_timed_beside_its_host() {
     );
     assert_eq!(on_host[0]["is_link_judged"], on_host[1]["is_link_judged"], "{status}");
 }
+
+#[test]
+fn the_tools_say_so_if_the_file_of_a_node_that_has_joined_is_missing() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = format!("--respawn --join-dir {} --fault kill:rank=1@1s", directory.path().display());
+    let job = recovered_tidal("3x2", &options);
+    shoal("suspend-timeouts 1h", &job);
+    std::fs::remove_file(directory.path().join("node-3")).unwrap();
+    let oldest = output(Command::new("pgrep").args(["--oldest", "--parent", &proxy_of(&job)]));
+    kill_process(Pid::from_raw(oldest.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    sleep(Duration::from_secs(3));
+    for (words, status) in [("status", 0), ("suspend-timeouts 2h", 2)] {
+        let mut tool = Command::new(built("prefix/bin/shoal", "make"));
+        let said = tool.args(words.split(' ')).arg(job.pid().to_string()).output().unwrap();
+        let is_named = String::from_utf8_lossy(&said.stderr).contains("join directory is missing");
+        assert!(is_named && said.status.code() == Some(status), "{said:?}");
+    }
+}

@@ -118,6 +118,28 @@ fn a_machine_that_wakes_after_its_job_has_failed_for_want_of_a_spare_ends_too() 
 }
 
 #[test]
+fn a_machine_that_wakes_after_its_job_has_finished_without_it_ends_with_success() {
+    let wrapper = Program::at(repository().join("tests/programs/freeze_with_rank.sh"));
+    let job = wrapper.job(&format!("2 25 {} loop", Program::test("resilient").path().display()));
+    let job = job.env("VICTIMS", "4").env("SIGNAL", "19").env("AT", "35").layout("1x1");
+    let runs = job.options("--spares 1 --timeout 150").run_on_machines(5);
+    let all = String::from_iter(runs.iter().map(Run::to_string));
+    assert!(all.contains("frozen") && runs.iter().all(|run| run.status.success()), "{all}");
+}
+
+#[test]
+fn a_job_forgets_the_nodes_that_had_joined_an_earlier_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let job = |victims| by_way_of(losing(victims), directory.path()).layout("4x2").options("--respawn");
+    assert_finishes(&job(1).run(), 8);
+    assert!(directory.path().join("node-4").exists());
+    // As the batch script does when its job is queued again.
+    fs::remove_file(directory.path().join("ticket")).unwrap();
+    assert_finishes(&job(0).run(), 8);
+    assert!(!directory.path().join("node-4").exists());
+}
+
+#[test]
 fn the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job() {
     let directory = tempfile::tempdir().unwrap();
     let job = by_way_of(Program::test("troubles").job("gated 1"), directory.path());

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program, built};
 use tempfile::TempDir;
 
@@ -24,8 +25,10 @@ fn a_spare_takes_no_rank_of_another_folder_unless_both_have_one_role() {
     let (job, _folder) = scripted(r#"[ $PMI_RANK != 3 ] || cd "$DIR"; exec "$@""#);
     let run = job.clone().options("--spares 1").run();
     assert!(!run.status.success() && run.stderr.contains("another working directory"), "{run}");
+    let run = job.clone().options("--spares 1").env("VICTIMS", "0").run();
+    assert!(run.status.success() && run.stderr.contains("can replace no rank"), "{run}");
     let run = job.options("--spares 1").env("SHOAL_ROLE", "ocean").run();
-    assert!(run.status.success(), "{run}");
+    assert!(run.status.success() && !run.stderr.contains("can replace no rank"), "{run}");
 }
 
 #[test]
@@ -349,4 +352,41 @@ fn a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status() {
 fn a_spare_that_replaces_a_rank_which_obeyed_a_request_to_end_gets_the_request_too() {
     let run = relieved("signal", "--spares 2").env("SIGNAL", "TERM").env("OBEY", "3").run();
     assert!(run.status.code() == Some(3) && !run.stdout.contains("finished"), "{run}");
+}
+
+#[test]
+fn a_rank_that_dies_of_a_second_request_to_end_is_not_respawned() {
+    let (job, _folder) = scripted(
+        r#"trap '' HUP; [ -z "$SHOAL_JOIN" ] || echo respawned; [ $PMI_RANK = 1 ] || trap '' TERM; exec $WORKER stoppable"#,
+    );
+    let job = job
+        .env("WORKER", Program::test("troubles").path().to_str().unwrap())
+        .options("--respawn --timeout 20");
+    let job = job.start("troubled");
+    kill_process(Pid::from_raw(job.pid().cast_signed()).unwrap(), Signal::HUP).unwrap();
+    job.await_cue("were asked to end");
+    let (_, printed) = job.end_with(Signal::TERM);
+    assert!(!printed.contains("respawned") && !printed.contains("was killed by SIGTERM"), "{printed}");
+}
+
+#[test]
+fn a_terminated_job_does_not_get_the_status_of_a_crash_that_it_had_recovered_from() {
+    let job = relieved("linger", "--spares 1").start("going on from");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let (status, printed) = job.end_with(Signal::TERM);
+    assert_eq!(status.code(), Some(143), "{printed}");
+}
+
+#[test]
+fn a_rank_that_was_left_out_and_stays_stopped_is_respawned() {
+    let (job, _folder) = scripted(r#"exec "$@""#);
+    let run = job.env("SIGNAL", "19").env("SHOAL_OUTAGE_DEADLINE", "40s").options("--respawn").run();
+    assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 3, "{run}");
+}
+
+#[test]
+fn a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none() {
+    let job = Program::test("relieved").job("input-before").layout("1x1").options("--spares 1");
+    let runs = job.run_on_machines(4);
+    assert!(runs[3].status.success() && runs[3].stdout.contains("finished"), "{}", runs[3]);
 }

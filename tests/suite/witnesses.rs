@@ -88,6 +88,13 @@ fn sigpipe_after_finalizing_is_a_failure_unless_the_wrapper_has_stopped_reading(
 }
 
 #[test]
+fn a_finalized_program_runs_to_its_end_though_its_wrapper_has_stopped_reading() {
+    let job = wrapped(r#"{ "$@"; echo "it ended with $?." >&2; } | head -n 1"#, "last_act", "table");
+    let run = job.layout("1x2").run();
+    assert!(run.status.success() && run.stderr.matches("it ended with 0.").count() == 2, "{run}");
+}
+
+#[test]
 fn sigpipe_from_a_programs_own_filter_is_a_failure() {
     let run = wrapped(r#""$@"; echo done"#, "last_act", "own_filter").layout("1x2").run();
     assert_eq!(run.status.code(), Some(141), "{run}");

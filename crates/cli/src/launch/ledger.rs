@@ -23,6 +23,9 @@ pub struct Ledger {
     excused: Option<BTreeSet<Process>>,
     /// The processes of any machine that have failed by themselves, with their statuses, in order.
     crashes: Vec<(Process, u8)>,
+    /// The processes whose loss the running job has recovered from.
+    recovered: BTreeSet<Process>,
+    knows_numbers: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,7 +66,14 @@ impl Ledger {
     pub fn new(ranks: impl Iterator<Item = Rank>, is_newcomer: bool) -> Self {
         let account = |rank| Account { process: (!is_newcomer).then_some(rank), ..Account::default() };
         let accounts = ranks.map(|rank| (rank, account(rank))).collect();
-        Self { accounts, failures: Vec::new(), excused: None, crashes: Vec::new() }
+        Self {
+            accounts,
+            failures: Vec::new(),
+            excused: None,
+            crashes: Vec::new(),
+            recovered: BTreeSet::new(),
+            knows_numbers: false,
+        }
     }
 
     fn account(&mut self, rank: Rank) -> &mut Account {
@@ -74,6 +84,7 @@ impl Ledger {
     pub fn begin_program(&mut self) {
         if self.excused.take().is_some() {
             self.crashes.clear();
+            self.recovered.clear();
             self.accounts.values_mut().for_each(|account| account.has_finished = false);
         }
     }
@@ -85,6 +96,23 @@ impl Ledger {
 
     pub fn note_joining(&mut self, rank: Rank, process: Process) {
         self.account(rank).process = Some(process);
+        self.knows_numbers = true;
+    }
+
+    /// Whether the job's processes say what their numbers are. Those of the releases before this one do not.
+    pub fn knows_numbers(&self) -> bool {
+        self.knows_numbers
+    }
+
+    pub fn note_recovery(&mut self, processes: &[Range<Process>]) {
+        self.recovered.extend(processes.iter().cloned().flatten());
+    }
+
+    /// The job has been asked to end, so no loss that it has recovered from is the cause of that.
+    pub fn note_request_to_end(&mut self) {
+        for Failure { account, .. } in &mut self.failures {
+            account.is_victim |= account.process.is_some_and(|it| self.recovered.contains(&it));
+        }
     }
 
     pub fn note_finish(&mut self, rank: Rank) {
@@ -151,7 +179,8 @@ impl Ledger {
     /// A rank that has finished as a member answers for itself. A newcomer that never got a number did no work.
     fn excuses(&self, account: &Account) -> bool {
         let names_it = |excused: &BTreeSet<_>| account.process.is_none_or(|it| excused.contains(&it));
-        !account.has_finished && self.excused.as_ref().is_some_and(names_it)
+        let may_be_member = account.has_failed_finalize && !self.knows_numbers;
+        !account.has_finished && !may_be_member && self.excused.as_ref().is_some_and(names_it)
     }
 
     fn unexcused(&self, are_victims: bool) -> impl Iterator<Item = (Rank, Ending)> {

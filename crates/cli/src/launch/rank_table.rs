@@ -1,11 +1,12 @@
 //! What has become of each rank, and whether the job has gone on without those that are stopped.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
 
 use super::Site;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, Process};
 use super::limits::{HARMLESS_PAUSE, STALL};
 use super::wire::Ending;
 
@@ -117,6 +118,18 @@ impl RankTable {
         self.entries.iter().position(|entry| entry.state == state)
     }
 
+    /// One of these processes that is stopped and has not withdrawn, unless the job has finished.
+    pub fn find_stopped_member(&self, processes: &BTreeSet<Process>) -> Option<Rank> {
+        if processes.is_empty() || self.count(State::Stopped) == 0 || self.ledger.has_finished() {
+            return None;
+        }
+        let stopped =
+            |rank: &Rank| self.entries[*rank].state == State::Stopped && !self.entries[*rank].has_withdrawn;
+        (0..self.entries.len())
+            .filter(stopped)
+            .find(|&rank| self.ledger.process(rank).is_some_and(|it| processes.contains(&it)))
+    }
+
     fn set(&mut self, rank: Rank, state: State) {
         let before = std::mem::replace(&mut self.entries[rank].state, state);
         self.counts[before as usize] -= 1;
@@ -200,12 +213,12 @@ impl RankTable {
         self.count(State::Running) == 0 && !self.have_all_ended() && self.are_all_outlived(has_started, STALL)
     }
 
-    /// Whether the job has finished without all that still run, and those are spares or the victims of injected faults.
-    pub fn are_only_stranded_left(&self, spares: usize) -> bool {
+    /// Whether the job has finished without all that still run, and those may not know it.
+    pub fn are_only_stranded_left(&self) -> bool {
         let mut running = self.entries.iter().enumerate().filter(|(_, entry)| entry.state == State::Running);
         let is_stranded = |(rank, entry): (Rank, &Entry)| {
-            let is_spare = entry.is_respawned || rank + spares >= self.entries.len();
-            self.ledger.is_excused(rank) && (entry.is_hit || is_spare && !entry.has_withdrawn)
+            self.ledger.is_excused(rank)
+                && (entry.is_hit || !entry.has_withdrawn && !self.ledger.has_finalized(rank))
         };
         self.count(State::Running) > 0 && running.all(is_stranded)
     }
@@ -213,6 +226,7 @@ impl RankTable {
     /// Whether it was respawned, and the job has not admitted it yet.
     pub fn is_applicant(&self, rank: Rank) -> bool {
         self.entries[rank].is_respawned
+            && self.ledger.knows_numbers()
             && !self.entries[rank].has_withdrawn
             && self.ledger.process(rank).is_none()
     }

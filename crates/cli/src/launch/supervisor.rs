@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
@@ -62,6 +62,8 @@ pub struct Supervisor<'job> {
     injector: Injector<'job>,
     rank_table: RankTable,
     respawns_left: usize,
+    /// The processes that the job has left out. Only a job with respawns keeps them.
+    left_out: BTreeSet<Process>,
     barrier: Barrier,
     /// Why no barrier can be completed any more, once that is known.
     absence: Option<String>,
@@ -133,6 +135,7 @@ impl<'job> Supervisor<'job> {
             injector,
             rank_table: RankTable::new(&job.site, job.timeouts, job.is_newcomer),
             respawns_left: job.respawns,
+            left_out: BTreeSet::new(),
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
@@ -173,10 +176,11 @@ impl<'job> Supervisor<'job> {
                 self.injector.apply_due(&self.proxies, &mut self.rank_table);
                 self.watch_barrier();
                 self.look_for_epitaph();
+                self.kill_for_respawning();
                 let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
-                time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
+                time_while(self.rank_table.are_only_stranded_left(), &mut self.stranded_for);
             }
             self.remind();
             if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
@@ -269,6 +273,14 @@ impl<'job> Supervisor<'job> {
             if let (Pace::Patient, Some(rank)) = (pace, self.rank_table.first(State::Stopped)) {
                 let example = self.job.site.describe(rank);
                 say(format_args!("only stopped ranks are left, such as {example}; killing them"));
+            }
+            if let Some(rank) =
+                self.rank_table.first(State::Running).filter(|_| self.stranded_for >= Some(STRANDED))
+            {
+                let example = self.job.site.describe(rank);
+                say(format_args!(
+                    "the job has finished without the ranks that are left, such as {example}; killing them"
+                ));
             }
             self.pace = Some(pace);
             if is_deserted && self.rank_table.ledger.has_finished() {
@@ -437,10 +449,16 @@ impl<'job> Supervisor<'job> {
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
             Statement::Withdrew => self.rank_table.withdraw(rank),
-            Statement::Finished(excused) => {
+            Statement::Finished(mut excused) => {
+                // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.
+                if excused.is_empty() && !ledger.knows_numbers() {
+                    excused.push(0..self.job.site.layout.size());
+                }
                 ledger.note_finish(rank);
                 self.excuse(excused);
             }
+            Statement::LeftOut(processes) => self.note_left_out(processes),
+            Statement::Recovered(processes) => ledger.note_recovery(&processes),
             Statement::FailedFinalize => ledger.note_failed_finalize(rank),
             Statement::Aborted { code, recovered } => {
                 let status = ledger.status_of_abort(code, recovered.as_deref().unwrap_or_default());
@@ -461,6 +479,7 @@ impl<'job> Supervisor<'job> {
                 }
                 self.tree.send_on(link, &Note::Pong);
             }
+            Note::LeftOut(processes) => self.note_left_out(processes),
             Note::Aborted(status) => self.spread_abort(status),
             Note::Departed => {
                 self.rank_table.note_departure();
@@ -590,6 +609,29 @@ impl<'job> Supervisor<'job> {
         }
     }
 
+    fn note_left_out(&mut self, processes: Vec<Range<Process>>) {
+        let before = self.left_out.len();
+        self.left_out.extend(processes.iter().cloned().flatten().filter(|_| self.job.respawns > 0));
+        if self.left_out.len() > before {
+            self.tree.flood(&Note::LeftOut(processes));
+        }
+    }
+
+    /// A rank that stays stopped never learns that it was left out, and so would never make room for a new process.
+    fn kill_for_respawning(&mut self) {
+        if self.respawns_left > 0
+            && !self.injector.will_wake_ranks()
+            && let Some(rank) = self.rank_table.find_stopped_member(&self.left_out)
+        {
+            say(format_args!(
+                "{} is stopped, and was left out; killing it to respawn it",
+                self.job.site.describe(rank)
+            ));
+            self.rank_table.withdraw(rank);
+            self.proxies.order(self.job.site.layout.node_of(rank), &Order::SignalRank(rank, SIGKILL));
+        }
+    }
+
     /// A new process would run the script from its start, and take a rank of this program with the settings of the first.
     fn stop_respawning(&mut self) {
         if std::mem::take(&mut self.respawns_left) > 0 {
@@ -615,8 +657,10 @@ impl<'job> Supervisor<'job> {
             Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
             ending => ending,
         };
-        let is_as_asked =
-            self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
+        let is_as_asked = self
+            .signals
+            .iter()
+            .any(|&it| signals::asks_to_end(it) && ending.status() == Ending::Killed(it).status());
         let is_crash =
             self.curfew.is_none() && !is_as_asked && !self.rank_table.is_victim(rank) && ending.is_crash();
         let is_news = is_crash && !self.rank_table.has_failure();
@@ -701,6 +745,7 @@ impl<'job> Supervisor<'job> {
             return;
         }
         self.proxies.order_all(&Order::StopAnnouncing);
+        self.rank_table.ledger.note_request_to_end();
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);
         self.deserted_for = None;

@@ -111,6 +111,10 @@ pub enum Statement {
     Withdrew,
     /// It has finalized with success, in a job that did without these.
     Finished(Vec<Range<Process>>),
+    /// The job has left these out.
+    LeftOut(Vec<Range<Process>>),
+    /// The program has recovered from the loss of these.
+    Recovered(Vec<Range<Process>>),
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
     Aborted {

@@ -23,7 +23,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::json;
-use shoal::diagnose::status::Asker;
+use shoal::diagnose::status::{Answer, Asker, Question};
 use shoal_report::limits::PINGS;
 use shoal_report::links::Links;
 
@@ -101,6 +101,22 @@ fn started_jobs(pid: Option<u32>) -> Result<Vec<Job>> {
     }
 }
 
+/// Says what is wrong if a working node has joined the job, and cannot be asked since its file is missing.
+fn find_unlisted_node(job: &Job, asker: &mut Asker) -> Option<&'static str> {
+    let directory = &job.overview.directory;
+    if directory.vacancies().processes() == 0 {
+        return None;
+    }
+    let inquiries = Vec::from_iter(directory.occupied().map(|node| (node, Question::WorkingNodes)));
+    let Answer::Nodes(working) = asker.ask_any(&inquiries)? else { return None };
+    job.overview.meet_newcomers();
+    (0..directory.nodes().len())
+        .any(|node| has_bit(&working, node) && directory.occupant(node).is_none())
+        .then_some(
+            "a node that has joined the job cannot be asked, since its file in the join directory is missing",
+        )
+}
+
 fn has_bit(bits: &[u8], number: usize) -> bool {
     bits.get(number / 8).is_some_and(|byte| byte >> (number % 8) & 1 == 1)
 }
@@ -122,7 +138,11 @@ fn list(jobs: &[Job], options: &Options) -> Result<()> {
 
 fn watch(job: &Job, options: &Options) -> Result<()> {
     let directory = &job.overview.directory;
-    let (mut asker, mut sampler) = (job.asker()?, Sampler::new(directory));
+    let mut asker = job.asker()?;
+    if let Some(lack) = find_unlisted_node(job, &mut asker) {
+        crate::run::warn(lack);
+    }
+    let mut sampler = Sampler::new(directory);
     loop {
         let nodes = directory.occupied().count();
         job.overview.meet_newcomers();

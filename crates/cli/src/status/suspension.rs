@@ -29,6 +29,9 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     };
     job.overview.meet_newcomers();
     let (mut asker, directory) = (job.asker()?, &job.overview.directory);
+    if let Some(lack) = super::find_unlisted_node(job, &mut asker).filter(|_| !time.is_zero()) {
+        bail!(lack);
+    }
     // A vacancy has nobody to answer.
     let nodes: Vec<_> =
         (0..directory.nodes().len()).filter(|&node| directory.residents(node).len() > 0).collect();
@@ -45,8 +48,8 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     let (idle, working): (Vec<Node>, _) = match &Vec::from_iter(silent.map(|(&node, _)| node))[..] {
         [] => Default::default(),
         silent => {
-            let idle = asker.ask_any(&to_all(Question::IdleNodes));
-            silent.iter().partition(|&&node| idle.as_ref().is_some_and(|answer| names(answer, node)))
+            let working = asker.ask_any(&to_all(Question::WorkingNodes));
+            silent.iter().partition(|&&node| working.as_ref().is_some_and(|answer| !names(answer, node)))
         }
     };
     if let Some(&node) = idle.first() {

@@ -1,6 +1,6 @@
 //! The one line that says what is wrong.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use shoal::directory::Directory;
 
@@ -100,8 +100,10 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
 /// some of them.
 fn whole_nodes(absent: &Activity, silent: &Activity, directory: &Directory) -> Activity {
     let nodes: HashSet<_> = absent.ranks.0.iter().map(|&rank| directory.node_of(rank)).collect();
-    let ranks = silent.ranks.0.iter().copied().filter(|&rank| nodes.contains(&directory.node_of(rank)));
-    Activity { ranks: Ranks(ranks.collect()), call: String::new(), ..*silent }
+    let ranks = silent.ranks.0.iter().filter(|&&rank| nodes.contains(&directory.node_of(rank)));
+    // An absentee is not among the silent if its address is missing from the join directory.
+    let ranks = BTreeSet::from_iter(ranks.chain(&absent.ranks.0).copied());
+    Activity { ranks: Ranks(ranks.into_iter().collect()), call: String::new(), ..*silent }
 }
 
 fn idle(findings: &Findings, state: State) -> Option<&Activity> {

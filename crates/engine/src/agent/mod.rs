@@ -310,11 +310,11 @@ impl Agent {
         (0..self.job.nodes()).filter(|&node| self.has_node_failed(node))
     }
 
-    /// The nodes on which each process has failed or is an idle spare.
-    pub fn idle_nodes(&self) -> impl Iterator<Item = Node> {
+    /// The nodes with a process that has not failed and is no idle spare.
+    pub fn working_nodes(&self) -> impl Iterator<Item = Node> {
         let detector = &self.state.detector;
         let idle = self.job.spares.without(&detector.failure_log().recruited).union(detector.failed());
-        (0..self.job.nodes()).filter(move |&node| idle.covers_range(self.job.on(node)))
+        (0..self.job.nodes()).filter(move |&node| !idle.covers_range(self.job.on(node)))
     }
 
     /// Whether the process with this index on the node has died or been left out.

@@ -151,6 +151,14 @@ impl<F: Fabric> Engine<F> {
         excused
     }
 
+    /// A number that grows whenever a process is left out, or the program recovers from a loss.
+    pub fn count_recoveries(&self) -> usize {
+        let Worker { view, report, .. } = &self.worker;
+        view.failure_log.eviction_state.evicted.len()
+            + view.failure_log.recovered.len()
+            + report.recovered.len()
+    }
+
     pub(super) fn end_if_job_is_over(&mut self) {
         let (view, is_out) = (&self.worker.view, self.excluded.is_some());
         if self.world.is_none() && (view.may_dismiss_spares || is_out) {

@@ -1,4 +1,4 @@
-//! A last word before SIGPIPE ends the process as it would have anyway.
+//! A last word before SIGPIPE ends the process as it would have anyway. It may also spare the process.
 
 use std::ffi::c_int;
 use std::ptr;
@@ -9,14 +9,15 @@ use libc::{SIG_DFL, SIGPIPE, sighandler_t};
 use super::disguise::{__sigaction, SignalAction};
 use super::signals::action_for;
 
-static LAST_WORD: OnceLock<fn()> = OnceLock::new();
+static LAST_WORD: OnceLock<fn() -> bool> = OnceLock::new();
 /// The default action, which the program goes on seeing.
 static REPLACED: OnceLock<SignalAction> = OnceLock::new();
 /// Once, since a function need not have the same address wherever it is named.
 static HANDLER: extern "C" fn(c_int) = handle;
 
-/// Unless the program handles or ignores SIGPIPE, `last_word` runs before that ends the process.
-pub fn watch_broken_pipes(last_word: fn()) {
+/// Unless the program handles or ignores SIGPIPE, `last_word` runs before that ends the process. If it returns false, the process
+/// goes on, and its write fails.
+pub fn watch_broken_pipes(last_word: fn() -> bool) {
     let action = action_for(SIGPIPE);
     if action.sa_sigaction == SIG_DFL && LAST_WORD.set(last_word).is_ok() {
         REPLACED.get_or_init(|| action);
@@ -46,9 +47,8 @@ extern "C" fn handle(_: c_int) {
     if action_for(SIGPIPE).sa_sigaction != own_handler() {
         return;
     }
-    if let Some(last_word) = LAST_WORD.get().filter(|_| super::is_watched()) {
-        super::abandon_heap();
-        last_word();
+    if LAST_WORD.get().is_some_and(|last_word| super::is_watched() && !last_word()) {
+        return;
     }
     install(SIG_DFL);
     // SAFETY: it has no preconditions. The signal is delivered when this handler returns.

@@ -15,4 +15,4 @@ mod status;
 pub use client::Client;
 pub use mapping::{MAPPING_KEY, process_mapping};
 pub use server::{Action, Server};
-pub use status::{Status, StatusChannel};
+pub use status::{Loss, Status, StatusChannel};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
+use super::Loss;
 use super::line::Line;
 use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
@@ -22,7 +23,7 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
-    /// [`Status::Starting`](super::Status::Starting). Like the next five, it gets no reply.
+    /// [`Status::Starting`](super::Status::Starting). Like the next six, it gets no reply.
     Starting,
     /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
@@ -32,6 +33,8 @@ pub enum Action {
     Fail,
     /// [`Status::Recovered`](super::Status::Recovered).
     Recovered(Vec<Range<usize>>),
+    /// [`Status::Lost`](super::Status::Lost).
+    Lost(Loss, Vec<Range<usize>>),
     /// [`Status::Ending`](super::Status::Ending).
     Ending(u8),
     /// End the job with this code.
@@ -110,6 +113,10 @@ impl Server {
                     .field("runs")
                     .map_or(Some(Vec::new()), Self::read_runs)
                     .map(Action::Recovered);
+            }
+            "left_out" => return Some(Action::Lost(Loss::LeftOut, Self::read_runs(request.field("runs")?)?)),
+            "outlived" => {
+                return Some(Action::Lost(Loss::Recovered, Self::read_runs(request.field("runs")?)?));
             }
             "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
             "fail" => return Some(Action::Fail),

@@ -23,6 +23,8 @@ pub enum Status<'a> {
     Failed,
     /// It is sure to be a member, and is about to abort a job that had recovered from the loss of these processes.
     Recovered(&'a [usize]),
+    /// The job goes on without these processes.
+    Lost(Loss, &'a [usize]),
     /// It is ending with this status, which a wrapper may hide.
     Ending(u8),
     /// As PMI's request of that name, for a launcher that does not serve PMI itself.
@@ -31,6 +33,15 @@ pub enum Status<'a> {
     Finalize,
     /// Likewise.
     Withdraw,
+}
+
+/// What a running job has done about a process that it has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// It has left the process out, which may still exist.
+    LeftOut,
+    /// The program has recovered.
+    Recovered,
 }
 
 /// A rank's way to tell its [`Status`].
@@ -69,6 +80,8 @@ impl StatusChannel {
             Status::Failed => self.0.notify("fail"),
             Status::Recovered([]) => self.0.notify("recovered"),
             Status::Recovered(processes) => self.list("recovered", processes),
+            Status::Lost(Loss::LeftOut, processes) => self.list("left_out", processes),
+            Status::Lost(Loss::Recovered, processes) => self.list("outlived", processes),
             Status::Ending(status) => self.0.notify(&format!("ending status={status}")),
             Status::Abort(code) => crate::Bootstrap::abort(&mut self.0, code),
             Status::Finalize => self.0.notify("finalize"),

@@ -254,6 +254,15 @@ fn join_under(
         }
     };
     let Modex { directory, crowding, may_fetch, other_programs, transport, leader } = modex::read(modex)?;
+    if me == 0
+        && ticket.is_none()
+        && spares > 0
+        && other_programs.first().is_some_and(|it| it.start == 0 && it.end >= size - spares)
+    {
+        crate::progress::report(
+            "the spares can replace no rank, since their program, libraries, arguments or directory differ; if only the directory does, set SHOAL_ROLE",
+        );
+    }
     let me = match settings.join {
         Join::Off => me,
         Join::On => leader + me,

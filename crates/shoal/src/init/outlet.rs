@@ -8,9 +8,9 @@ use std::process::Stdio;
 use std::sync::OnceLock;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::fstat;
+use rustix::fs::{Mode, OFlags, fstat, open};
 use rustix::process::Pid;
-use rustix::stdio::{stderr, stdout};
+use rustix::stdio::{dup2_stderr, dup2_stdout, stderr, stdout};
 
 use super::task::stat_field;
 
@@ -52,10 +52,23 @@ pub(super) fn has_filter(shell: Pid) -> bool {
 
 /// Whether the reader of a stream that this process was given has left, as `head` does. A SIGPIPE is then the wrapper's own choice.
 pub(crate) fn has_lost_reader() -> bool {
+    lost_readers().contains(&true)
+}
+
+/// Puts `/dev/null` in the place of each such stream, and returns whether there was any. A signal handler may call it.
+pub(crate) fn discard_unread_streams() -> bool {
+    let [output, errors] = lost_readers();
+    (output || errors)
+        && open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).is_ok_and(|null| {
+            (!output || dup2_stdout(&null).is_ok()) && (!errors || dup2_stderr(&null).is_ok())
+        })
+}
+
+fn lost_readers() -> [bool; 2] {
     let mut streams = [stdout(), stderr()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
     let _ = poll(&mut streams, Some(&Timespec::default()));
-    let is_given = |stream: &&PollFd| GIVEN.get().is_some_and(|given| given.contains(&identity(stream)));
-    streams.iter().filter(is_given).any(|stream| stream.revents().intersects(PollFlags::ERR | PollFlags::HUP))
+    let is_given = |stream: &PollFd| GIVEN.get().is_some_and(|given| given.contains(&identity(stream)));
+    streams.map(|stream| is_given(&stream) && stream.revents().intersects(PollFlags::ERR | PollFlags::HUP))
 }
 
 /// What a child needs to keep the outlet of `stream` open.

@@ -70,13 +70,13 @@ impl Ticket {
             if launch.is_some()
                 && Self::load(folder, Vec::new()).is_ok_and(|earlier| earlier.launch == launch)
             {
-                let addresses = arrivals(folder).map(|(node, _)| format!("{NODE_PREFIX}{node}"));
-                addresses
-                    .chain([TICKET_FILE.into()])
-                    .try_for_each(|name| fs::remove_file(folder.join(name)))?;
+                fs::remove_file(folder.join(TICKET_FILE))?;
             }
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(folder.join(TICKET_FILE))?;
+            // The tools would take the nodes that had joined an earlier job for this one's.
+            arrivals(folder)
+                .try_for_each(|(node, _)| fs::remove_file(folder.join(format!("{NODE_PREFIX}{node}"))))?;
             file.write_all(&encode(&(terms::for_newcomers(settings), ticket)))?;
             file.sync_all()
         };

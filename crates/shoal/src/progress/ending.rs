@@ -18,7 +18,7 @@ use shoal_engine::{Membership, Process};
 use shoal_os::exit;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
-use shoal_pmi::pmi1::{Status, StatusChannel};
+use shoal_pmi::pmi1::{Loss, Status, StatusChannel};
 use shoal_pmi::{Bootstrap, STORE_PREFIX};
 
 use super::limits::{
@@ -38,6 +38,7 @@ static MEMBER: OnceLock<Member> = OnceLock::new();
 /// The status of an abort that some thread has begun, and whether that had met a silence.
 static ABORT: OnceLock<(i32, bool)> = OnceLock::new();
 static LINE_NAMER: OnceLock<fn(&str)> = OnceLock::new();
+static IS_FINALIZING: AtomicBool = AtomicBool::new(false);
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 /// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
 static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
@@ -130,9 +131,15 @@ fn tell_of_ending(status: u8) {
     }
 }
 
-/// A wrapper that reads only the first lines, as by `head`, has made no failure.
-fn on_broken_pipe() {
-    tell_of_ending(if outlet::has_lost_reader() { 0 } else { 128 + Signal::PIPE.as_raw() as u8 });
+/// Returns whether the process is to end. A wrapper that reads only the first lines, as by `head`, has made no failure, and
+/// the program may have yet to write its result.
+fn on_broken_pipe() -> bool {
+    let is_failure = !outlet::discard_unread_streams();
+    if is_failure {
+        exit::abandon_heap();
+        tell_of_ending(128 + Signal::PIPE.as_raw() as u8);
+    }
+    is_failure
 }
 
 /// Stands in for `_exit`, which runs no exit handler.
@@ -212,6 +219,7 @@ pub fn are_errors_fatal() -> bool {
 
 /// Comes before finalizing. From then on the other ranks may finish well though this one crashes.
 pub(crate) fn prepare_to_finalize(runtime: &Runtime) {
+    IS_FINALIZING.store(true, Relaxed);
     if let Some(task) = MEMBER.get().and_then(|member| member.task).filter(|task| task.hides_crashes)
         && speaks_for_the_job(runtime)
     {
@@ -238,6 +246,18 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
     tell(Status::Finished(&excused));
     if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal) {
         list_excused(&excused, runtime.with_launcher(|pmi| pmi.size()).unwrap_or(1));
+    }
+}
+
+/// Tells the launcher which processes the job goes on without.
+#[cold]
+pub(super) fn report_losses(engine: &super::RealEngine) {
+    // From then on the channel must be free for the outcome.
+    if !IS_FINALIZING.load(Relaxed) {
+        let (failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
+        recovered.retain(|process| failed.contains(process));
+        tell(Status::Lost(Loss::Recovered, &recovered));
+        tell(Status::Lost(Loss::LeftOut, &engine.left_out()));
     }
 }
 

@@ -37,6 +37,8 @@ pub struct State {
     pub next_tick: Option<Instant>,
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
+    /// The engine's count when the launcher was last told of them.
+    told_recoveries: usize,
     pub is_stopped: bool,
     /// Set while the program is exiting with requests pending.
     pub(super) standstill: Option<Standstill>,
@@ -71,6 +73,7 @@ impl State {
             parked: Vec::new(),
             next_tick: None,
             is_dismissed: false,
+            told_recoveries: 0,
             is_stopped: false,
             standstill: None,
             sleepers_question: None,
@@ -321,6 +324,11 @@ impl State {
                 }
                 AsyncEvent::Dismissed => self.is_dismissed = true,
             }
+        }
+        if std::mem::replace(&mut self.told_recoveries, self.engine.count_recoveries())
+            != self.told_recoveries
+        {
+            ending::report_losses(&self.engine);
         }
         if self.engine.take_news() || self.is_dismissed {
             self.wake_parked();

@@ -47,6 +47,8 @@ pub enum Note {
     Aborted(u8),
     /// Passed on: the ranks of some machine have run to their end. So those that are stopped are not merely suspended with the job.
     Departed,
+    /// Flooded: the job has left these processes out.
+    LeftOut(Vec<Range<Process>>),
 }
 
 /// What came over a link: a note, or else its end.

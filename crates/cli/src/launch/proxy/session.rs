@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use rustix::process::Pid;
-use shoal_pmi::pmi1::{Action, Server};
+use shoal_pmi::pmi1::{Action, Loss, Server};
 
 use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
@@ -146,6 +146,12 @@ impl Session {
                     requests.push(Request::Note(Statement::Joined(process)));
                 }
                 Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
+                Action::Lost(Loss::LeftOut, processes) => {
+                    requests.push(Request::Note(Statement::LeftOut(processes)))
+                }
+                Action::Lost(Loss::Recovered, processes) => {
+                    requests.push(Request::Note(Statement::Recovered(processes)))
+                }
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {

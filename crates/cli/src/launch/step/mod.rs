@@ -190,6 +190,8 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
+            Record::Said(Statement::LeftOut(_)) => {}
+            Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {
                 self.verdict
@@ -238,6 +240,7 @@ impl Step {
         }
         // A stopped rank could not act on it.
         self.signal_ranks(SIGCONT);
+        self.roster.ledger.note_request_to_end();
         let (_, first) = *self.request_to_end.get_or_insert((signal, Instant::now()));
         let is_second = signal == SIGINT && first.elapsed() >= SIGNAL_ECHO;
         if is_second || self.early_signals.is_some() {

@@ -36,7 +36,7 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
         }
         Question::Suspension => Answer::Suspension(holder.suspension()),
         Question::HeardNodes(time) => Answer::Nodes(bits(holder.agent().nodes_heard_within(time))),
-        Question::IdleNodes => Answer::Nodes(bits(holder.agent().idle_nodes())),
+        Question::WorkingNodes => Answer::Nodes(bits(holder.agent().working_nodes())),
         Question::For(process, _) => {
             if let Ok(local) = residents.binary_search(&process) {
                 holder.deliver(local, &encode(&Delivery::Question(message)));

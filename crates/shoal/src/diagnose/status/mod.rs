@@ -56,8 +56,8 @@ pub enum Question {
     Suspension,
     /// Of which nodes have you had a sign of life within this time?
     HeardNodes(std::time::Duration),
-    /// Which nodes have no working rank?
-    IdleNodes,
+    /// Which nodes have a working rank?
+    WorkingNodes,
 }
 
 /// What only a process's own engine knows.
