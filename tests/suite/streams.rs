@@ -42,6 +42,22 @@ fn a_commit_fails_if_it_cannot_write_out_a_unit() {
 }
 
 #[test]
+fn a_commit_writes_out_a_stream_that_leads_to_a_pipe() {
+    recovers_with_whole_series(&Program::test("hidden_series"), "");
+}
+
+#[test]
+fn a_commit_writes_out_each_unit_of_a_library_that_was_loaded_locally() {
+    let library = Program::fortran("libhidden_series.so", "-shared -fPIC tests/programs/hidden_series.f90");
+    for routine in ["one_unit", "numbered_units", "new_units"] {
+        recovers_with_whole_series(
+            &Program::test("hidden_series"),
+            &format!("{} {routine}", library.path().display()),
+        );
+    }
+}
+
+#[test]
 fn a_commit_writes_out_a_reopened_standard_output() {
     recovers_with_whole_series(&in_c(), "reopened_stdout");
 }
@@ -54,6 +70,21 @@ fn a_rank_that_was_left_out_writes_no_buffer_as_it_ends() {
 #[test]
 fn a_rank_that_was_left_out_writes_no_buffer_as_it_closes_its_stream() {
     recovers_with_whole_series(&in_c(), "pause_and_close");
+}
+
+#[test]
+fn a_rank_that_wakes_to_an_older_error_writes_no_buffer() {
+    recovers_with_whole_series(&in_c(), "revoke_pause_and_close");
+}
+
+#[test]
+fn a_rank_that_was_left_out_loses_its_files_while_it_computes() {
+    recovers_with_whole_series(&in_c(), "pause_and_flush");
+}
+
+#[test]
+fn a_rank_in_rust_that_was_left_out_writes_no_buffer() {
+    recovers_with_whole_series(&Program::at(env!("CARGO_BIN_EXE_rust-series")), "");
 }
 
 #[test]
