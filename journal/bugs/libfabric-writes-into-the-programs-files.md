@@ -13,5 +13,8 @@ If one stands for something else when the device is closed, the job fails.
 
 **Cost.** About 3,000 system calls for each device that is opened; not measured.
 
-**Still open.** A software provider makes its connections later, inside any poll, on the lowest free numbers. It uses them by `send`, which a file refuses, but [a socket of the program's gets the data](../../tests/known/libfabric_sends_to_the_programs_socket).
-libfabric does not tell of these descriptors or of their closing, so a changed number looks like a connection that it has made again. Taking the low numbers round every poll would cost a thousand system calls a message.
+**Its connections.** A software provider makes those later, inside any poll, and a socket that the program had put on such a low number got its data.
+libfabric's imports of `socket` and `accept` now [lead to functions](../../crates/os/src/libfabric/sockets.rs) that move each one as high. `nor_does_it_make_its_connections_there` failed before. That costs four system calls for each connection.
+
+**Still open.** A program that puts a socket on one of those high numbers [gets the data](../../tests/known/libfabric_sends_to_the_programs_socket). No number is safe from `dup2` below the limit on files,
+and a check before each `send` would leave the same race as Shoal's own descriptors have. A provider that is a library of its own keeps low numbers.

@@ -1,18 +1,14 @@
-# A provider that spins inside a call hangs the job, with no error
+# A provider that spun inside a call hung the job
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/spinning_provider_hangs_the_job) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code, testing libfabric.
 
-**Kind.** Hang. The first fault is libfabric's, in a provider that docs/rdma.md keeps for tests.
+**How it showed.** On `udp;ofi_rxd` with loss and damage, a rank never came back from `fi_cq_read`, and nobody got an error.
 
-**Promise.** P38 and P139. The page lets a provider's crash end the job, and says nothing of a hang after start-up.
+**Cause.** Its heartbeats went on, so its peers took it for late.
 
-**What happens.** On `ofi:udp;ofi_rxd` (libfabric 1.17), packets are lost and damaged for 10 s. One or two ranks then spin, and 45 s later nobody has a result or an error (the first try, in two runs of two).
-A stack from a like run has the rank inside `fi_cq_read`, called by `Domain::poll`. The history check's `damage` and `loss` (loss alone) each hung for over two minutes on this provider, with no stacks taken.
+**Fix.** The heartbeat thread [watches the calls](../../crates/os/src/libfabric/spin.rs) into the provider. If one uses 2 s of processor time, the rank says so and ends, as if it had crashed.
 
-**Control.** On `tcp` every job ends. It needs root and nftables, and uses only its own namespace.
+**Test.** `a_provider_that_spins_ends_its_rank_but_a_long_signal_handler_does_not` hung before.
 
-**Cause.** The rank never returns from the provider, while its heartbeat thread goes on. So its peers take it for a live rank that is late.
-
-**Suggested fix.** Note the time round each call into the provider. If one has used several seconds of processor time, say so and end the process, as for a provider's crash.
-
-**Last release.** Not run.
+**Cost.** Two stores for each call. A signal handler that computes inside the call looks the same, so a thread of the program's is spared if it blocks a signal that has a handler, or if any handler has `SA_NODEFER`.
+A provider that sleeps for good is not noticed either; none was seen to.

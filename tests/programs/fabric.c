@@ -2,6 +2,7 @@
 #include "trial.h"
 
 #include <signal.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 enum { BLOCK_BYTES = 400000, HALO_BYTES = 20000, STEPS_PER_LEG = 10, CALM_LEGS = 3, POISON = 0xbad, ERROR_S = 10 };
@@ -224,11 +225,32 @@ static void spare_files(void) {
     MPI_Barrier(WORLD);
 }
 
+/* Only short messages follow one that takes two of libfabric's. The flaw notes a message in stage 1, and repeats it in stage 2. */
+static void one_halo(void) {
+    static char halo[HALO_BYTES];
+    *getenv("STAGE") = '1';
+    MPI_Barrier(WORLD);
+    MPI_Sendrecv_replace(halo, HALO_BYTES, MPI_BYTE, 1 - rank, 0, 1 - rank, 0, WORLD, MPI_STATUS_IGNORE);
+    *getenv("STAGE") = '2';
+    for (int i = 0; i < 10; i++)
+        MPI_Barrier(WORLD);
+}
+
+/* No connection is on a number that a program may take for its own. */
+static void high_connections(void) {
+    trade_with_all();
+    for (int number = 3; number < 256; number++) {
+        struct sockaddr peer;
+        CHECK(getpeername(number, &peer, &(socklen_t){sizeof peer}) || peer.sa_family != AF_INET, "%d is one", number);
+    }
+    MPI_Barrier(WORLD);
+}
+
 int main(int argc, char **argv) {
     signal(SIGINT, ignore);
     for (int number = 1; number <= SIGSYS; number++)
         sigaction(number, NULL, &actions_before[number]);
     const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),
-                          CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files)};
+                          CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files), CASE(one_halo), CASE(high_connections)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

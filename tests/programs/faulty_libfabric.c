@@ -3,10 +3,12 @@
 #include <dlfcn.h>
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_tagged.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
+#include <time.h>
 #include <unistd.h>
 
 /* Points an object at a copy of one of its tables, in which one function is replaced. */
@@ -20,6 +22,12 @@ static bool has(const char *flaw) {
     return !strcmp(getenv("FLAW"), flaw);
 }
 
+static void compute_for_4_s(int signal) {
+    (void)signal;
+    for (clock_t end = clock() + 4 * CLOCKS_PER_SEC; clock() < end;)
+        continue;
+}
+
 static __typeof__(fi_tsend) *real_send_tagged;
 static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, void *descriptor, fi_addr_t to,
                            uint64_t tag, void *context) {
@@ -28,6 +36,11 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
                       (has("damages_messages_to_others") && to > 1);
     if (has("crashes_between_nodes") && to > 1)
         abort();
+    while (has("spins") && to > 1 && !strcmp(getenv("PMI_RANK"), "1"))
+        continue;
+    static int sends;
+    if (has("is_interrupted") && to > 1 && gettid() == getpid() && !strcmp(getenv("PMI_RANK"), "1") && ++sends == 10)
+        signal(SIGUSR1, compute_for_4_s), raise(SIGUSR1);
     if (is_damaged)
         ((char *)data)[bytes - 1] ^= 1;
     /* Even on a busy machine, the receiver of a check's last message is asleep by then. */
@@ -36,12 +49,41 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
     return real_send_tagged(ep, data, bytes, descriptor, to, tag, context);
 }
 
+/* A receive that is to complete with what its buffer held before: the first of a long frame's messages. */
+static struct fi_cq_msg_entry stale;
+static void *stale_room;
+
+static void **room_of(void *context) {
+    static void *contexts[1024], *rooms[1024];
+    int i = 0;
+    while (contexts[i] && contexts[i] != context)
+        i++;
+    return contexts[i] = context, &rooms[i];
+}
+
+static __typeof__(fi_cq_read) *real_read_queue;
+static ssize_t read_queue(struct fid_cq *queue, void *room, size_t most) {
+    enum { FULL_MESSAGE_BYTES = (16 << 10) + 256 };
+    struct fi_cq_msg_entry *entries = room;
+    if (stale.op_context && *getenv("STAGE") == '2')
+        return entries[0] = stale, stale.op_context = NULL, 1;
+    ssize_t count = real_read_queue(queue, room, most);
+    for (ssize_t i = 0; i < count; i++)
+        if (*getenv("STAGE") == '1' && !stale.len && entries[i].len == FULL_MESSAGE_BYTES)
+            stale.len = FULL_MESSAGE_BYTES, stale_room = *room_of(entries[i].op_context);
+    return count;
+}
+
 /* The `cxi` provider has tags of 48 bits, and refuses to ignore any other. */
 static __typeof__(fi_trecv) *real_receive_tagged;
 static ssize_t receive_tagged(struct fid_ep *ep, void *room, size_t bytes, void *descriptor, fi_addr_t from,
                               uint64_t tag, uint64_t ignored, void *context) {
     if (has("has_short_tags") && (tag | ignored) >> 48)
         return -FI_EINVAL;
+    if (has("repeats_a_message"))
+        *room_of(context) = room;
+    if (room == stale_room)
+        return stale_room = NULL, stale.op_context = context, 0;
     return real_receive_tagged(ep, room, bytes, descriptor, from, tag, ignored, context);
 }
 
@@ -87,6 +129,8 @@ static int give_silent_descriptor(fid_t queue, int command, void *descriptor) {
 static __typeof__(fi_cq_open) *real_open_queue;
 static int open_queue(struct fid_domain *domain, struct fi_cq_attr *attr, struct fid_cq **queue, void *context) {
     int code = real_open_queue(domain, attr, queue, context);
+    if (!code && has("repeats_a_message"))
+        PATCH((*queue)->ops, read, read_queue);
     if (!code && has("wakes_nobody"))
         PATCH((*queue)->fid.ops, control, give_silent_descriptor);
     return code;

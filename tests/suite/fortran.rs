@@ -186,6 +186,11 @@ fn compile(source: &str, binding: &str, choice: &str) -> Result<(), String> {
 }
 
 #[test]
+fn a_file_compiles_for_this_machines_processor() {
+    assert_eq!(compile("free.f90", "-O2", "-march=native"), Ok(()));
+}
+
+#[test]
 fn in_no_binding_does_a_receive_buffer_with_a_vector_subscript_compile() {
     for (_, binding) in BINDINGS {
         let compiles = |choice| compile("components.F90", binding, choice).is_ok();

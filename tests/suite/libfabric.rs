@@ -192,6 +192,26 @@ fn the_provider_writes_to_no_file_that_the_program_puts_on_a_low_descriptor() {
 }
 
 #[test]
+fn nor_does_it_make_its_connections_there() {
+    passes_without_tcp(fabric("high_connections", "ofi:tcp").layout("2x1"));
+}
+
+#[test]
+fn a_message_that_the_provider_repeats_strands_no_other() {
+    with_flaw(fabric("one_halo", "ofi:tcp").layout("2x1").env("STAGE", "0"), "repeats_a_message")
+        .run()
+        .assert_passed();
+}
+
+#[test]
+fn a_provider_that_spins_ends_its_rank_but_a_long_signal_handler_does_not() {
+    let job = fabric("main_job", "ofi:tcp").layout("2x1");
+    let run = with_flaw(job.clone(), "spins").run();
+    assert!(!run.status.success() && run.stderr.contains("provider does not return"), "{run}");
+    with_flaw(job, "is_interrupted").run().assert_passed();
+}
+
+#[test]
 fn a_job_fails_if_it_has_replaced_a_descriptor_of_the_providers() {
     let (run, _) = replace_descriptors("takes_the_providers_numbers");
     assert!(!run.status.success() && run.stderr.contains("replaced a descriptor"), "{run}");

@@ -196,6 +196,16 @@ fn the_loop_waits_for_a_broken_link_as_for_any_outage() {
 }
 
 #[test]
+fn a_failed_write_to_disk_raises_nothing_in_python() {
+    let (script, folder) = (repository().join("tests/programs/unwritable.py"), tempfile::tempdir().unwrap());
+    let job = Program::at(built("python/bin/python", "make mpi4py")).job(&format!("-B {}", script.display()));
+    let job = job.env("PYTHONPATH", built("prefix/lib/python", "make").to_str().unwrap());
+    let run =
+        job.env("SHOAL_CHECKPOINT_DIR", folder.path().join("saved").to_str().unwrap()).layout("1x1").run();
+    assert!(run.status.success() && run.stdout == "True\nFalse\n", "{run}");
+}
+
+#[test]
 fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
     let run = |way| {
         let script = repository().join("tests/programs/arrays.py");

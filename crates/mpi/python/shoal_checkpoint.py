@@ -107,6 +107,10 @@ def commit() -> None:
     _check(_library.MPIX_Checkpoint_commit())
 
 
-def wait() -> None:
-    """Waits until the last commit is confirmed. All ranks call it."""
-    _check(_library.MPIX_Checkpoint_wait())
+def wait() -> bool:
+    """Waits until the last commit is confirmed. False if a write to disk has failed, which ends no job. All ranks call it."""
+    code = _library.MPIX_Checkpoint_wait()
+    if MPI.Get_error_class(code) == MPI.ERR_IO:
+        return False
+    _check(code)
+    return True

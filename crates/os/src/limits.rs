@@ -194,6 +194,8 @@ pub const FREE_DESCRIPTORS: usize = 8;
 pub const FIRST_PROVIDER_DESCRIPTOR: u64 = 512;
 /// How many of those that one step of its opening makes are checked later.
 pub const NOTED_PROVIDER_DESCRIPTORS: usize = 32;
+/// A provider's call that has used this much processor time will never return. A sound one takes milliseconds at most.
+pub const PROVIDER_SPIN_TIME: Duration = Duration::from_secs(2);
 
 /// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
 pub const START_UP_STACK_BYTES: usize = 512 << 10;

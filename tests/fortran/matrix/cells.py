@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from forms import BUFFERS, KINDS, Buffer
 
 GFORTRAN = os.environ.get("FC", "gfortran")
-# Such a compiler has faults that gfortran 12 has not.
+# Each of gfortran 13 to 16 leaves the name of `associate (x => (cells%salt))` unset.
 IS_RECENT = int(subprocess.check_output([GFORTRAN, "-dumpversion"]).split(b".")[0]) > 12
 
 BINDINGS = {

@@ -1,4 +1,4 @@
-/* Rank 0 puts a socket of its own on each low number that has one of libfabric's connections, and says if anything is sent to it. */
+/* Rank 0 puts a socket of its own on each number that has one of libfabric's connections, and says if anything is sent to it. */
 #include <mpi.h>
 #include <netinet/in.h>
 #include <stdio.h>
@@ -15,7 +15,7 @@ int main(void) {
     if (rank != 0)
         pause();
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, own);
-    for (int number = 3; number < 100; number++) {
+    for (int number = 3; number < 1024; number++) {
         struct sockaddr_in peer;
         if (!getpeername(number, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) && peer.sin_family == AF_INET)
             dup2(own[0], number);

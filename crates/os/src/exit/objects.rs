@@ -13,9 +13,13 @@ use crate::limits::LISTED_OBJECTS;
 
 const SHT_SYMTAB: u32 = 2;
 const DT_NEEDED: usize = 1;
+const DT_PLTRELSZ: usize = 2;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
+const DT_RELA: usize = 7;
+const DT_RELASZ: usize = 8;
 const DT_STRSZ: usize = 10;
+const DT_JMPREL: usize = 23;
 const DT_FINI_ARRAY: usize = 26;
 const DT_FINI_ARRAYSZ: usize = 28;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
@@ -282,6 +286,24 @@ impl Object<'_> {
         names.windows(start.len()).any(|name| name.eq_ignore_ascii_case(start.as_bytes()))
     }
 
+    /// The places where the loader has stored the address of a function that it imports.
+    pub fn import_slots(&self, name: &CStr) -> impl Iterator<Item = usize> {
+        let tables =
+            [(DT_JMPREL, DT_PLTRELSZ), (DT_RELA, DT_RELASZ)].into_iter().filter_map(|(table, bytes)| {
+                let first = ptr::with_exposed_provenance::<[usize; 3]>(self.address(table)?);
+                // SAFETY: the loader has read the same table. Each entry is a place, a symbol with a kind, and an addend.
+                Some(unsafe { slice::from_raw_parts(first, self.entry(bytes)? / size_of::<[usize; 3]>()) })
+            });
+        tables.flatten().filter_map(move |&[place, info, addend]| {
+            let index = Some(info >> 32).filter(|&index| index != 0 && addend == 0)?;
+            let symbols = ptr::with_exposed_provenance::<Elf64_Sym>(self.address(DT_SYMTAB)?);
+            let names = ptr::with_exposed_provenance::<c_char>(self.address(DT_STRTAB)?);
+            // SAFETY: and the same symbol, whose name ends in a zero.
+            let own_name = unsafe { CStr::from_ptr(names.add((*symbols.add(index)).st_name as usize)) };
+            (own_name == name).then_some(self.base() + place)
+        })
+    }
+
     /// Whether it is linked with a library whose name starts so.
     pub fn needs(&self, start: &str) -> bool {
         let Some(names) = self.address(DT_STRTAB) else { return false };
@@ -315,7 +337,7 @@ impl Object<'_> {
         start..start + bytes as usize
     }
 
-    fn segments(&self, kind: u32) -> impl Iterator<Item = Range<usize>> {
+    pub fn segments(&self, kind: u32) -> impl Iterator<Item = Range<usize>> {
         self.headers().iter().filter(move |it| it.p_type == kind).map(|it| self.place(it.p_vaddr, it.p_memsz))
     }
 

@@ -19,8 +19,7 @@ pub struct Descriptors(Vec<(RawFd, Identity)>);
 impl Descriptors {
     /// Runs `open` while all low numbers are taken, and notes the descriptors that it has made.
     pub fn made_by<T>(&mut self, open: impl FnOnce() -> T) -> T {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let first = FIRST_PROVIDER_DESCRIPTOR.min(limit / 4) as RawFd;
+        let first = first_number();
         let fillers = std::iter::from_fn(|| eventfd(0, EventfdFlags::CLOEXEC).ok());
         let _fillers: Vec<OwnedFd> = fillers.take_while(|it| it.as_raw_fd() < first).collect();
         // Another thread's new descriptors would pass for the provider's.
@@ -38,6 +37,11 @@ impl Descriptors {
     pub fn is_any_replaced(&self) -> bool {
         self.0.iter().any(|&(number, noted)| identity_at(number).is_some_and(|it| it != noted))
     }
+}
+
+pub fn first_number() -> RawFd {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    FIRST_PROVIDER_DESCRIPTOR.min(limit / 4) as RawFd
 }
 
 fn identity_at(number: RawFd) -> Option<Identity> {

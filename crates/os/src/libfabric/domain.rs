@@ -12,6 +12,7 @@ use std::ptr::{self, null_mut};
 use super::abi::{self, Fid, Scratch};
 use super::descriptors::Descriptors;
 use super::library::keeping_signals;
+use super::spin::watched;
 use super::{Error, Provider, check};
 use crate::Region;
 use crate::descriptor::LOST;
@@ -283,8 +284,8 @@ impl<T> Domain<T> {
     pub fn inject(&mut self, endpoint: usize, message: &[u8], to: Address, tag: u64) -> Result<(), Error> {
         let (ep, to) = (self.endpoints[endpoint].ep.0, self.addresses[to.0]);
         // SAFETY: the endpoint is open, and has done with the message when it returns.
-        check("fi_tinject", unsafe { ((*(*ep).tagged).inject)(ep, message.as_ptr(), message.len(), to, tag) })
-            .map(drop)
+        let inject = || unsafe { ((*(*ep).tagged).inject)(ep, message.as_ptr(), message.len(), to, tag) };
+        check("fi_tinject", watched(inject)).map(drop)
     }
 
     /// What a peer needs in order to [`read`](Self::read) an endpoint's pool from `offset` on.
@@ -352,7 +353,7 @@ impl<T> Domain<T> {
         begin: impl FnOnce(*mut c_void) -> isize,
     ) -> Result<(), Error> {
         let &index = self.vacancies.last().ok_or(Error { call, code: libc::EAGAIN })?;
-        check(call, begin(self.scratches[index].get().cast()))?;
+        check(call, watched(|| begin(self.scratches[index].get().cast())))?;
         self.vacancies.pop();
         self.operations[index] = Some(operation);
         Ok(())
@@ -363,7 +364,8 @@ impl<T> Domain<T> {
     pub fn poll(&mut self, ended: &mut Vec<Completion<T>>) {
         let (cq, mut entries) = (self.cq.0, [abi::CqMsgEntry::default(); BATCH]);
         // SAFETY: there is room for so many entries of the queue's format.
-        match check("fi_cq_read", unsafe { ((*(*cq).ops).read)(cq, entries.as_mut_ptr(), BATCH) }) {
+        let count = watched(|| unsafe { ((*(*cq).ops).read)(cq, entries.as_mut_ptr(), BATCH) });
+        match check("fi_cq_read", count) {
             Ok(count) => {
                 ended.extend(entries[..count].iter().filter_map(|it| self.end(it.op_context, Some(it.len))))
             }
@@ -416,8 +418,8 @@ impl<T> Domain<T> {
     pub fn may_sleep(&self) -> bool {
         let (fabric, mut cq) = (self.fabric.0, self.cq.fid());
         // SAFETY: the list holds one open queue, which has a descriptor.
-        self.wait_fd.is_none()
-            || unsafe { ((*(*fabric).ops).trywait)(fabric, ptr::from_mut(&mut cq), 1) } != -libc::EAGAIN
+        let try_wait = || unsafe { ((*(*fabric).ops).trywait)(fabric, ptr::from_mut(&mut cq), 1) };
+        self.wait_fd.is_none() || watched(try_wait) != -libc::EAGAIN
     }
 }
 

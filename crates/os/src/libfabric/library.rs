@@ -1,6 +1,6 @@
 //! Loading libfabric, and asking it for providers.
 
-use std::ffi::{CStr, CString, c_char, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::net::IpAddr;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
@@ -24,17 +24,18 @@ pub struct Library {
     pub(super) fabric: abi::OpenFabric,
 }
 
+pub(super) fn action_of(signal: c_int) -> libc::sigaction {
+    // SAFETY: zeroes are a valid action, and the call only fills it in.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &raw mut action);
+        action
+    }
+}
+
 /// Runs `body`, and takes back any signal handlers that it installs, as some providers' libraries do. A thread that it
 /// starts never runs one of the program's.
 pub(super) fn keeping_signals<T>(body: impl FnOnce() -> T) -> T {
-    let action_of = |signal| {
-        // SAFETY: zeroes are a valid action, and the call only fills it in.
-        unsafe {
-            let mut action: libc::sigaction = mem::zeroed();
-            libc::sigaction(signal, ptr::null(), &raw mut action);
-            action
-        }
-    };
     with_signals_blocked(|| {
         let before: Vec<_> = (1..=libc::SIGSYS).map(|signal| (signal, action_of(signal))).collect();
         let outcome = body();
@@ -80,6 +81,7 @@ impl Library {
             let handle = found(libc::dlopen(c"libfabric.so.1".as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL))?;
             let symbol =
                 |name: &CStr, version: &CStr| found(libc::dlvsym(handle, name.as_ptr(), version.as_ptr()));
+            super::sockets::raise(symbol(c"fi_version", c"FABRIC_1.0")?.addr());
             Ok(Self {
                 getinfo: mem::transmute::<*mut c_void, abi::GetInfo>(symbol(c"fi_getinfo", c"FABRIC_1.3")?),
                 dupinfo: mem::transmute::<*mut c_void, abi::DupInfo>(symbol(c"fi_dupinfo", c"FABRIC_1.3")?),

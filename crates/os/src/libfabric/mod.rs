@@ -4,12 +4,15 @@ mod abi;
 mod descriptors;
 mod domain;
 mod library;
+mod sockets;
+mod spin;
 
 use std::ffi::c_int;
 use std::{fmt, io};
 
 pub use self::domain::{Address, Completion, Domain, NAME_BYTES, RemoteAddress, TrafficClass};
 pub use self::library::{Library, Provider};
+pub use self::spin::SpinWatch;
 
 /// A call to libfabric that has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

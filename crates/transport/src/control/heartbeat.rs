@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use shoal_os::libfabric::SpinWatch;
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
@@ -49,7 +50,7 @@ impl HeartbeatThread {
         self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
             process::request_time_slice(TIME_SLICE);
             process::reserve_heap(HEAP_BYTES);
-            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(handler, ready))) {
+            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(handler, ready, fail))) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
                 Err(_) => fail("the node's agent has panicked, so this process cannot go on"),
@@ -130,12 +131,17 @@ impl Drop for HeartbeatThread {
 }
 
 impl Shared {
-    fn run(&self, mut handler: MessageHandler, ready: mpsc::Sender<()>) -> io::Result<()> {
+    fn run(
+        &self,
+        mut handler: MessageHandler,
+        ready: mpsc::Sender<()>,
+        fail: fn(&str) -> !,
+    ) -> io::Result<()> {
         let (block, mut buffers) = (&self.control.files.block, HolderBuffers::default());
         life::hold(&block.life(self.local), || {
             block.beat(self.local, block.now());
             drop(ready);
-            self.beat(&mut buffers, &mut handler)
+            self.beat(&mut buffers, &mut handler, fail)
         })?;
         // Of several that leave at once, at least one sees that all have ended.
         if block.have_all_ended() {
@@ -147,9 +153,18 @@ impl Shared {
         Ok(())
     }
 
-    fn beat(&self, buffers: &mut HolderBuffers, handler: &mut MessageHandler) -> io::Result<()> {
+    fn beat(
+        &self,
+        buffers: &mut HolderBuffers,
+        handler: &mut MessageHandler,
+        fail: fn(&str) -> !,
+    ) -> io::Result<()> {
         let (block, mut rung) = (&self.control.files.block, [0; 2]);
+        let mut provider = SpinWatch::default();
         let mut heartbeat = || {
+            if provider.is_spinning() {
+                fail("libfabric's provider does not return from a call; set SHOAL_TRANSPORT=tcp");
+            }
             block.beat(self.local, block.now());
             let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
             if std::mem::replace(&mut rung, versions) != versions {

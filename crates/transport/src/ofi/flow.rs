@@ -350,6 +350,13 @@ impl Flow {
         }
     }
 
+    /// After damage, a provider can complete a receive whose buffer still holds an old message. That may be the intact start
+    /// of a long record, and the reader would wait for its rest while every receipt shows progress.
+    #[inline]
+    pub fn has_had(&self, header: &MessageHeader) -> bool {
+        header.position < self.receipts.counts.received
+    }
+
     /// Keeps a message until it has been read.
     #[inline]
     pub fn take_message(&mut self, header: MessageHeader, message: Message) {

@@ -220,6 +220,11 @@ impl Ofi {
                         .get_mut(&header.key)
                         .filter(|flow| bytes > HEADER_BYTES && !flow.reads_tcp)
                     {
+                        Some(flow) if flow.has_had(&header) => {
+                            device.give_back(message);
+                            flow.end();
+                            self.active.insert(header.key);
+                        }
                         Some(flow) => {
                             flow.take_message(header, message);
                             self.active.insert(header.key);

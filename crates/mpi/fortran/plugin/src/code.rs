@@ -20,7 +20,7 @@ impl Code {
     }
 
     /// The arrays whose descriptor is first set from itself, so that it describes whatever lay on the stack.
-    /// gfortran 16 does that for `associate (x => (cells%depth))`, and its parse tree has lost the parentheses.
+    /// gfortran 13 to 16 do that for `associate (x => (cells%depth))`, and the parse tree has lost the parentheses.
     pub fn unset_arrays(&self) -> HashSet<&str> {
         let (mut untouched, mut unset) = (HashSet::new(), HashSet::new());
         for line in self.0.lines().map(str::trim_start) {

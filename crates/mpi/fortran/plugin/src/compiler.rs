@@ -48,7 +48,8 @@ impl Compiler {
         let (mut arguments, mut options) = (env::args_os().skip(1), Vec::new());
         while let Some(argument) = arguments.next() {
             let value = WITH_VALUE.iter().any(|it| argument == *it).then(|| arguments.next()).flatten();
-            if !names_this_plugin(&argument) {
+            // f951 has already made `--param=x` of the second word of `--param x`, which `-march=native` brings.
+            if !names_this_plugin(&argument) && argument != "--param" {
                 options.push([argument].into_iter().chain(value).collect());
             }
         }
