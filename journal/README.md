@@ -171,6 +171,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Under Slurm, a bad `-wdir` was blamed on the program](bugs/bad-wdir-blamed-the-program.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
+- [A blocking Fortran call ran over the copy of a section that was too short](bugs/blocking_call_overruns_its_copy.md)
 - [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
 - [A buffer that was passed by `%VAL` or `%REF` crashed](bugs/buffer-passed-by-val-crashes.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
@@ -185,10 +186,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [The child of a rank that was left out changed a shared window](bugs/child_of_a_left_out_rank_spoils_a_window.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
+- [The test of 100,000 communicators failed on a slow machine](bugs/churn-test-ran-out-of-time.md)
 - [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
 - [A rank that had closed its standard output printed into its checkpoint](bugs/closed_stdout_damages_confirmed_checkpoints.md)
-- [A resilient model that closes its input at the end fails if there was a recovery](bugs/closing_an_input_fails_a_recovered_model.md)
+- [A close was taken for a read, and a rewind hid one](bugs/closing_an_input_fails_a_recovered_model.md)
 - [The flags of CMake and of pkg-config together printed an error](bugs/cmake-and-pkg-config-name-the-plugin-twice.md)
 - [Built with CMake, a section sent the wrong elements](bugs/cmake-build-sends-wrong-section.md)
 - [Naming `MPI::MPI_C` first ended valid jobs](bugs/cmake-with-c-first-gets-the-plain-mpif.md)
@@ -196,8 +198,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With `FC=mpifort`, CMake could not link C++ with Fortran](bugs/cmake-with-mpifort-cannot-link-mixed-code.md)
 - [A collective read of a device met a false end of file](bugs/collective-read-without-a-size.md)
 - [A transpose of columns hung beside small allreduces](bugs/column-transpose-beside-steps.md)
+- [A commit wrote out only one of the units of a file](bugs/commit-flushes-one-of-two-units-of-a-file.md)
+- [A commit left the text for a pipe in its buffer](bugs/commit-leaves-piped-streams-in-their-buffers.md)
 - [A commit did not write out a reopened standard output](bugs/commit-leaves-reopened-stdout-in-its-buffer.md)
 - [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
+- [A commit missed the units of a Fortran library that Python had loaded](bugs/commit-misses-the-units-of-a-loaded-fortran-library.md)
 - [A commit succeeded though it could not write out a Fortran unit](bugs/commit-overlooks-a-lost-fortran-write.md)
 - [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
 - [A commit skipped a file whose file system had failed](bugs/commit-skips-a-file-whose-disk-has-failed.md)
@@ -213,10 +218,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
 - [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
-- [On libfabric, a job stays stuck with no error after damage and loss have ended](bugs/damage_on_libfabric_strands_a_message.md)
+- [On libfabric, a job stayed stuck after damage and loss had ended](bugs/damage_on_libfabric_strands_a_message.md)
 - [A right datatype was refused for the kind of its base variable](bugs/datatype-with-an-offset-is-refused.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
-- [Half-written checkpoints of dead jobs stay for good, and fill the disk](bugs/dead_jobs_half_written_checkpoints_fill_the_disk.md)
+- [Half-written checkpoints of dead jobs filled the disk](bugs/dead_jobs_half_written_checkpoints_fill_the_disk.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
 - [A short lack of kernel memory left a rank deaf](bugs/deaf-after-a-lack-of-memory.md)
 - [A link with a deep queue was called broken](bugs/deep-queues.md)
@@ -246,10 +251,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A C++ exception left the resilient loop half open](bugs/exception_leaves_the_loop_half_open.md)
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
 - [An excuse outlived its program](bugs/excuse-outlived-its-program.md)
+- [A SIGPIPE that was excused lost the result file](bugs/excused_sigpipe_loses_the_result_file.md)
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A forked child's exit gave its parent wrong sums](bugs/exit-of-a-forked-child.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
-- [A `real(10)` buffer is summed as IEEE quadruple, with success](bugs/extended_reals_are_summed_as_quads.md)
+- [A `real(10)` buffer was summed as IEEE quadruple, with success](bugs/extended_reals_are_summed_as_quads.md)
 - [Asking `suspend-timeouts` for more time ended the job](bugs/extending-a-suspension-ended-the-job.md)
 - [Records that the last release had written in external32 read as rubbish](bugs/external32-old-records.md)
 - [external32 padded records as this machine does](bugs/external32-padding.md)
@@ -259,6 +265,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job that could not write its result deleted its checkpoint](bugs/failed-output-deletes-checkpoint.md)
 - [The file of a failed pass was never synced](bugs/failed-pass-leaves-its-file-unsynced.md)
 - [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
+- [A resume that failed deleted the only whole checkpoint](bugs/failed_resume_deletes_the_intact_checkpoint.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
 - [A fault cancelled another thread's receive from its own rank](bugs/fault-cancels-own-receive.md)
 - [A harmless fault hid a rank's failure](bugs/fault-excused-a-failure.md)
@@ -281,8 +288,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A build with flags by hand lacks the plug-in, and can pass wrong elements](bugs/flags-by-hand.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
-- [`fork` deadlocks with a thread that makes a window under the program's own fork-safe mutex](bugs/fork_deadlocks_with_a_programs_atfork_lock.md)
-- [A forked child gets SIGSEGV, with no word of why, if the rank has no free descriptor](bugs/forked_child_crashes_without_a_free_file.md)
+- [`fork` deadlocked with a thread that made a window under the program's own fork-safe mutex](bugs/fork_deadlocks_with_a_programs_atfork_lock.md)
+- [A forked child died of SIGSEGV if the rank had no free descriptor](bugs/forked_child_crashes_without_a_free_file.md)
+- [A former spare could not go back to the disk](bugs/former_spare_lacks_a_first_value.md)
 - [The Fortran library aborted if it had no memory for a section's copy](bugs/fortran-copy-without-memory-aborts.md)
 - [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
 - [A Fortran file name kept its leading blanks](bugs/fortran-file-name-keeps-leading-blanks.md)
@@ -357,6 +365,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Under a launcher of another build, a job could not outlive the crash of a node](bugs/launcher-of-another-build-lost-survivors.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
+- [](bugs/launcher_of_another_build_loses_survivors.md)
 - [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](bugs/lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
 - [A rank that was left out appended its stale buffer](bugs/left-out-rank-appends-its-stale-buffer.md)
@@ -375,12 +384,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A cycle of locks hung if a rank had an idle thread](bugs/lock_cycle_hangs_with_threads.md)
 - [A wait for a lock that had timed out kept others from it](bugs/lock_that_timed_out_keeps_others_out.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
+- [A restore undid the access of an origin that restored nothing](bugs/lone_restore_undoes_an_access.md)
 - [A long line got line breaks](bugs/long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
 - [Waits of over a second for a core had a healthy link taken for broken](bugs/long-waits-for-a-core.md)
 - [A long write of a healthy job failed another job's open](bugs/long-write-bars-another-job.md)
 - [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
 - [The loop hung on a rank in the program's own agreement](bugs/loop-hangs-on-an-agree.md)
+- [The checkpoint was removed though the last output was lost](bugs/loop_ends_without_writing_out_its_result.md)
 - [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [Once an idle spare's node is silent, `shoal suspend-timeouts` is refused](bugs/lost_idle_spare_forbids_suspending_timeouts.md)
@@ -396,6 +407,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A model that moves or swaps a protected array is wrong after a recovery](bugs/moved-protected-arrays.md)
 - [A widened `MPI_REAL` overwrote the rest of an array of a derived type](bugs/mpi-real-for-real4-changes-its-meaning.md)
 - [A program of MPICH's hung when a rank exited with 0](bugs/mpich-program-hung-after-an-exit.md)
+- [No Fortran file compiled with `-march=native`](bugs/mpifort_refuses_march_native.md)
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
@@ -403,11 +415,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The communicator made after an outage failed for that outage](bugs/new-comm-fails-for-the-outage-before-it.md)
 - [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
+- [A peer with no descriptor left hid the way round a link](bugs/no-files-hide-a-way-round.md)
 - [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
 - [Containers and tight limits](bugs/odd-surroundings.md)
 - [A failed pass's buffered send ended a job that had recovered](bugs/old-bsend-error-ends-recovered-job.md)
 - [In an old object, `MPI_Type_size(MPI_REAL)` gave 8 under `-fdefault-real-16`](bugs/old-objects-real-16.md)
 - [`MPI_Sizeof` ended the job in an object file of the last release](bugs/old-objects-sizeof-ends-the-job.md)
+- [An object of the last release with `-fdefault-real-8` ended in `MPI_Type_vector`](bugs/old_object_cannot_make_a_datatype.md)
 - [One probe ended a job during another rank's pause](bugs/one-idle-probe-ends-a-job-for-a-pause.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
@@ -446,18 +460,22 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
 - [mpi4py's `sendrecv` crashed a survivor](bugs/python-sendrecv.md)
 - [mpi4py's lower-case `allreduce` hung the survivors of a crash](bugs/python_allreduce_hangs_after_a_crash.md)
-- [`Revoke` still misses mpi4py's lower-case reductions on an intercommunicator](bugs/python_allreduce_on_an_intercomm_misses_revoke.md)
+- [`Revoke` missed mpi4py's lower-case reductions on an intercommunicator](bugs/python_allreduce_on_an_intercomm_misses_revoke.md)
 - [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
+- [Python's `wait` ended the job on a full disk](bugs/python_wait_ends_the_job_on_a_full_disk.md)
 - [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
+- [The test of quick gets failed on a busy machine](bugs/quick-gets-test-on-a-busy-machine.md)
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
 - [A thread that reused a closed number got `MPI_File_write_at`'s data in its own file](bugs/racing-thread-gets-shoals-write.md)
 - [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
+- [A model that keeps its own records is refused](bugs/reader_that_keeps_its_place_is_refused.md)
 - [A section of reals was refused as one of strings](bugs/real-section-is-taken-for-strings.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
+- [The new launcher failed a recovered job of the last release](bugs/recovered_job_of_the_last_release_gets_137.md)
 - [A program that recovered by a revocation and a `_from_group` call failed in `MPI_Finalize`](bugs/recovery-by-from-group-failed-finalize.md)
 - [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
 - [A recovery did not close unit 6](bugs/recovery-leaves-unit-6-open.md)
@@ -474,13 +492,16 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Requests from before the loop defeated every recovery](bugs/request-from-before-loop-defeats-recovery.md)
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
 - [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
+- [After a requeue, the tools saw a node of the job's earlier life](bugs/requeued_job_has_a_phantom_node.md)
 - [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
 - [With as many ports as the manual asked for, no process could be respawned](bugs/respawn-found-no-port.md)
 - [`--respawn` ignored a Fortran runtime error](bugs/respawn-ignored-an-exit.md)
 - [A process that was respawned after an upgrade ran another model](bugs/respawn-mixed-two-libraries.md)
 - [No process could be respawned once the job's folder was renamed](bugs/respawn-refused-in-a-renamed-folder.md)
 - [A respawned process gives up for good if the join directory's disk is full for a moment](bugs/respawn_gives_up_on_a_full_disk.md)
+- [After a handled warning, `--respawn` replaced the ranks that SIGTERM ended](bugs/respawn_ignores_a_second_kind_of_request_to_end.md)
 - [Respawning kept a terminated job running](bugs/respawn_keeps_a_terminated_job_running.md)
+- [`--respawn` never replaced a rank that stayed stopped](bugs/respawn_leaves_a_stopped_rank_unreplaced.md)
 - [`--respawn` does not replace a rank that crashes behind `| tee`](bugs/respawn_misses_a_crash_behind_a_pipeline.md)
 - [A respawned rank ran an edited Python script](bugs/respawn_runs_an_edited_python_script.md)
 - [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
@@ -505,7 +526,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [In Rust, a fault on one thread of a pass left the others waiting](bugs/rust-loop-hangs-with-two-threads.md)
 - [In Rust, a pass that had met a fault could finish the loop](bugs/rust-pass-that-met-a-fault-succeeds.md)
 - [In Rust a second resilient loop was not refused](bugs/rust_second_loop_is_not_refused.md)
-- [In Rust, a job that has recovered fails at its first collective after the loop](bugs/rust_world_is_dead_after_the_loop.md)
+- [In Rust, the world was revoked after a loop that had recovered](bugs/rust_world_is_dead_after_the_loop.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [Without socket filters, any user could write to a job's local sockets](bugs/sandbox-left-sockets-open.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
@@ -559,16 +580,19 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
 - [The spare for rank 0 read an empty input](bugs/spare_for_rank_0_reads_empty_input.md)
+- [A spare was refused for an input that nobody had](bugs/spare_is_refused_for_input_that_nobody_had.md)
 - [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
 - [Spares alone ignored the disk's checkpoint](bugs/spares-ignore-the-disks-checkpoint.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [Spares never joined if the last member died just after its rebuild](bugs/spares-lost-with-the-last-member.md)
-- [A provider that spins inside a call hangs the job, with no error](bugs/spinning_provider_hangs_the_job.md)
+- [Spares replaced ranks that obeyed SIGTERM, so the job ran on](bugs/spares_keep_a_terminated_job_running.md)
+- [A provider that spun inside a call hung the job](bugs/spinning_provider_hangs_the_job.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
 - [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](bugs/stale-pmi-fd.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](bugs/stalled-deletion.md)
+- [A survivor read on in its standard input](bugs/standard_input_is_not_parked_by_a_recovery.md)
 - [With libfabric, `MPI_Init` could free the environment under another thread](bugs/start-up-frees-the-environment.md)
 - [`MPI_Init` crashed a thread that had 32 KiB of stack](bugs/start-up-overflows-a-small-stack.md)
 - [A job that shares its core with others can be starved](bugs/starved-transposes.md)
@@ -585,6 +609,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`shoal status` calls a running job STOPPED, for a rank that was replaced](bugs/status_blames_a_rank_that_was_replaced.md)
 - [`shoal status` gave pid 0 for a newcomer](bugs/status_gives_pid_0_for_a_respawned_rank.md)
 - [After a respawn on a host, `shoal status` no longer sees that its link is slow](bugs/status_misses_a_slow_link_after_a_respawn.md)
+- [`shoal status` panicked without a newcomer's file](bugs/status_panics_without_the_join_directory.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [Stopping a tool that never calls MPI killed its wrapper](bugs/stopped_tool_kills_its_wrapper.md)
@@ -612,6 +637,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Sync and close succeeded without syncing](bugs/sync-without-a-sync.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
+- [A job that SIGTERM ended got the status of a crash that it had recovered from](bugs/terminated_job_has_status_of_a_recovered_crash.md)
 - [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
 - [Global Arrays did not compile with CMake](bugs/three-cmake-flags-break-global-arrays.md)
@@ -620,6 +646,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`--timeout` did not cover the rendezvous](bugs/timeout-missed-the-rendezvous.md)
 - [`system("./mpi_tool")` hung under Slurm](bugs/tool-of-a-rank-hung-under-slurm.md)
 - [After a replacement, two messages named the wrong thing](bugs/tools-misnamed-former-spares.md)
+- [Tools and options that failed late, or without a word](bugs/tools-that-spoke-too-late.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [`transpose(cells%salt)` sent the other components](bugs/transpose-of-a-component-sends-other-components.md)
 - [A run that was resumed twice left its first checkpoint](bugs/twice-resumed-run.md)
@@ -629,14 +656,16 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
-- [A unit that a pass has read to its end is not watched after a recovery](bugs/unit_that_was_read_to_its_end_is_not_watched.md)
+- [A unit that a pass had read to its end was not watched after a recovery](bugs/unit_that_was_read_to_its_end_is_not_watched.md)
 - [The loop hung on a partitioned send that was not ready](bugs/unready-partition.md)
 - [A join directory that the machines do not share shows only at the first crash](bugs/unshared_join_directory_is_found_at_the_first_crash.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
 - [A `--report` that could not be written was found only at the end](bugs/unwritable-report-was-found-last.md)
+- [A job whose spares could replace nobody started without a word](bugs/useless_spares_are_found_at_the_first_crash.md)
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
+- [The plug-in refused valid scalar subscripts, and substrings of constants](bugs/valid_subscripts_do_not_compile.md)
 - [A wait succeeded for a commit that had skipped the disk](bugs/wait-confirms-commit-that-skipped-disk.md)
 - [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
@@ -660,6 +689,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A machine that woke after its job had failed ran on for ten minutes](bugs/woken-machine-outlasted-its-job.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
+- [A machine that woke after its job had finished ran on for ten minutes](bugs/woken_machine_outlasts_a_finished_job.md)
 - [A rank 0 that woke after it was left out withdrew the confirmed checkpoint](bugs/woken_rank_0_withdraws_the_confirmed_checkpoint.md)
 - [A rank that was left out got stale data from `MPI_Rget`](bugs/woken_rank_rgets_stale_data.md)
 - [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
