@@ -1,4 +1,5 @@
-! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Unit 10 is opened before the loop.
+! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Those from 10 on are opened before the loop.
+! Units 11 and 12 have stream access, and it says where. Of unit 13 it reads one line, and then another program appends one.
 ! With a second argument, it rewinds first. Rank 1 crashes once.
 program sources
   use mpi_f08
@@ -8,7 +9,9 @@ program sources
   call MPI_Init()
   call get_command_argument(1, word)
   read (word, *) unit
-  if (unit == 10) open (unit, file='sources', status='old')
+  if (unit == 10 .or. unit == 13) open (unit, file='sources', status='old')
+  if (unit == 11) open (unit, file='sources', access='stream', form='formatted')
+  if (unit == 12) open (unit, file='sources', access='stream', action='read')
   call MPIX_Run_resilient(model)
   call MPI_Finalize()
 contains
@@ -16,11 +19,18 @@ contains
     integer, target :: step, level
     integer :: rank, source, inflow, status
     logical :: is_spare
+    character :: digit
     call MPI_Comm_rank(MPI_COMM_WORLD, rank)
     call MPIX_Is_replacement(is_spare)
     if (command_argument_count() == 2) rewind (unit)
+    call MPI_Barrier(MPI_COMM_WORLD)
     inflow = 0
-    do while (rank == 0)
+    if (unit == 11) read (unit, *, pos=1) inflow
+    if (unit == 12) read (unit, pos=1) digit
+    if (unit == 12) read (digit, *) inflow
+    if (unit == 13) read (unit, *, iostat=status) inflow
+    if (unit == 13 .and. rank == 0) call execute_command_line('echo 5 >> sources')
+    do while (rank == 0 .and. unit < 12)
       read (unit, *, iostat=status) source
       if (status /= 0) exit
       inflow = inflow + source

@@ -137,6 +137,14 @@ fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
 }
 
 #[test]
+fn a_job_that_succeeds_under_slurm_leaves_no_checkpoint() {
+    let site = Site::new();
+    let job = site.job("SHOAL_CHECKPOINT_DIR=saved", &Program::test("rollback"), "plain");
+    assert_finished(&job.run_under_slurm("salloc --quiet --ntasks=2 build/prefix/bin/shoal srun"));
+    assert_eq!(site.path("saved").read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn the_checkpoint_stays_if_one_rank_fails_to_finalize() {
     let site = Site::new();
     assert_failed(&site.run("", "fails_after_the_loop"), "MPI_Finalize");

@@ -165,3 +165,17 @@ fn after_the_loop_a_stream_is_where_the_passes_have_left_it() {
         );
     }
 }
+
+#[test]
+fn a_unit_with_stream_access_may_be_read_at_its_first_position() {
+    let linked_in = Program::fortran("static_unit_sources", "-static-libgfortran tests/programs/sources.f90");
+    for program in [sources_in_fortran(), linked_in] {
+        assert_eq!(read_sources(&program, "exec $0 11").value("level"), "300");
+        assert_eq!(read_sources(&program, "exec $0 12").value("level"), "30");
+    }
+}
+
+#[test]
+fn an_input_that_another_program_appends_to_is_not_taken_for_output() {
+    assert_failed(&read_sources(&sources_in_fortran(), "exec $0 13"), "a read has found nothing");
+}

@@ -20,6 +20,7 @@ const ROOM_TO_GROW_BYTES: i64 = 1 << 30;
 
 unsafe extern "C" {
     fn __fbufsize(stream: *mut libc::FILE) -> usize;
+    fn __freading(stream: *mut libc::FILE) -> libc::c_int;
 }
 
 /// The streams and units from before the loop.
@@ -63,8 +64,10 @@ impl Bookmarks {
         // The program may have kept what a failed pass has read from no known place.
         self.parked.retain(|parked| parked.is_tripped() || parked.is_in_place(&files));
         for file in files {
-            if let Some(offset) = self.place_if_only_read(&file) {
-                self.parked.extend(Parked::new(file, offset)?);
+            if let Some((offset, is_grown_by_others)) = self.place_if_only_read(&file) {
+                let gap_bytes =
+                    if is_grown_by_others || !file.is_writable() { ROOM_TO_GROW_BYTES } else { 1 };
+                self.parked.extend(Parked::new(file, offset, gap_bytes)?);
             }
         }
         if self.withdrawn.is_none() && self.piped_input.as_ref().is_some_and(Gauge::has_moved) {
@@ -73,14 +76,19 @@ impl Bookmarks {
         Ok(())
     }
 
-    fn place_if_only_read(&self, file: &OpenFile) -> Option<i64> {
+    /// Also says whether another program is making the file grow.
+    fn place_if_only_read(&self, file: &OpenFile) -> Option<(i64, bool)> {
         let (old, start) = self.starts.iter().find(|(old, _)| is_same(old, file))?;
         let offset = tell_if_watchable(file)?;
-        let is_written = (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
+        // SAFETY: the stream is lent.
+        let is_writing = ask_stream(file, |stream| unsafe { __freading(stream) }) == Some(0);
+        let is_grown_by_others = !is_writing && offset <= old.bytes && old.bytes < file.bytes;
+        let is_written = !is_grown_by_others && (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
         // A stream that was moved to the end, and not read there, is about to be written.
         let is_output = is_written || offset == file.bytes && has_met_end(file) == Some(false);
         let is_parked = self.parked.iter().any(|parked| is_same(&parked.file, file));
-        (offset != *start && !is_parked && !(is_output && file.is_writable())).then_some(offset)
+        (offset != *start && !is_parked && !(is_output && file.is_writable()))
+            .then_some((offset, is_grown_by_others))
     }
 
     /// What the program must do about one that is parked.
@@ -113,8 +121,8 @@ impl Bookmarks {
 
 impl Parked {
     /// `None` for a unit with direct access, which needs no place.
-    fn new(file: OpenFile, former_offset: i64) -> io::Result<Option<Self>> {
-        let beyond = file.bytes + if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
+    fn new(file: OpenFile, former_offset: i64, gap_bytes: i64) -> io::Result<Option<Self>> {
+        let beyond = file.bytes + gap_bytes;
         seek(&file, beyond)?;
         let is_descriptor_behind = is_descriptor_before(&file, beyond);
         let witness =
@@ -166,7 +174,7 @@ impl Parked {
         let mut first_new = [0];
         rustix::io::pread(borrow(self.file.descriptor), &mut first_new, self.file.bytes as u64).is_ok()
             && first_new != [0]
-            && self.file.is_writable()
+            && self.offset == self.file.bytes + 1
     }
 }
 

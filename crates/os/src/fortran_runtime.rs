@@ -13,6 +13,8 @@ const HAS_NUMBER: c_int = 1 << 9;
 const HAS_FILE: c_int = 1 << 14;
 const OPEN_HAS_FILE: c_int = 1 << 8;
 const OPEN_HAS_NEW_UNIT: c_int = 1 << 23;
+const READ_HAS_FORMAT_AND_ADVANCE: c_int = 3 << 12;
+const READ_HAS_POSITION: c_int = 1 << 17;
 const FIRST_NEW_UNIT: c_int = -10;
 const NO_UNIT: c_int = -1;
 
@@ -60,6 +62,21 @@ struct Parameters {
     file_bytes: usize,
 }
 
+/// `st_parameter_dt`, whose end is the runtime's own scratch space.
+#[repr(C)]
+struct ReadParameters {
+    common: Common,
+    record_to_descriptor: [usize; 4],
+    format: *const u8,
+    format_bytes: usize,
+    advance_bytes: usize,
+    advance: *const u8,
+    internal_unit_to_id: [usize; 5],
+    position: i64,
+    rest: [usize; 128],
+}
+
+type Read = unsafe extern "C" fn(*mut ReadParameters);
 type Statement = unsafe extern "C" fn(*mut Parameters);
 type Open = unsafe extern "C" fn(*mut OpenParameters);
 type DescriptorOf = unsafe extern "C" fn(unit: &c_int) -> c_int;
@@ -73,7 +90,8 @@ pub(crate) struct Runtime {
     flush: Statement,
     close: Statement,
     rewind: Statement,
-    /// A static runtime may lack these two.
+    /// A static runtime may lack these three.
+    read: Option<[Read; 2]>,
     open: Option<Open>,
     descriptor_of: Option<DescriptorOf>,
     tell: Tell,
@@ -114,6 +132,9 @@ impl Runtime {
                 flush: statement(c"_gfortran_st_flush")?,
                 close: statement(c"_gfortran_st_close")?,
                 rewind: statement(c"_gfortran_st_rewind")?,
+                read: find(c"_gfortran_st_read")
+                    .zip(find(c"_gfortran_st_read_done"))
+                    .map(|(begin, end)| [begin, end].map(|it| mem::transmute::<usize, Read>(it))),
                 open: find(c"_gfortran_st_open").map(|it| mem::transmute::<usize, Open>(it)),
                 descriptor_of: find(c"_gfortran_fnum_i4").map(|it| mem::transmute::<usize, DescriptorOf>(it)),
                 tell: mem::transmute::<usize, Tell>(find(c"_gfortran_ftell")?),
@@ -133,12 +154,37 @@ impl Runtime {
         if execute(self.rewind, unit, None).is_err() {
             return Ok(());
         }
+        self.set_stream_position(unit, offset);
         // SAFETY: the unit is connected.
         unsafe { (self.seek)(&unit, &offset, &libc::SEEK_SET, &mut 0) };
         if self.tell(unit) == offset {
             Ok(())
         } else {
             Err(io::Error::other(format!("cannot rewind unit {unit}")))
+        }
+    }
+
+    /// A unit with stream access counts its position apart from its file's, and skips a seek to that count. Only `POS=` sets it.
+    /// This reads no data. The runtime refuses the form that does not fit the unit, and both for other kinds of access.
+    fn set_stream_position(self, unit: c_int, offset: i64) {
+        let Some([begin, end]) = self.read else { return };
+        let (format, advance) = ("()", "no");
+        for form in [0, READ_HAS_FORMAT_AND_ADVANCE] {
+            let mut iostat = 0;
+            // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
+            unsafe {
+                let mut parameters = ReadParameters {
+                    common: Common::new(READ_HAS_POSITION | form, unit, &mut iostat),
+                    format: format.as_ptr(),
+                    format_bytes: format.len(),
+                    advance_bytes: advance.len(),
+                    advance: advance.as_ptr(),
+                    position: offset + 1,
+                    ..mem::zeroed()
+                };
+                begin(&mut parameters);
+                end(&mut parameters);
+            }
         }
     }
 

@@ -98,7 +98,14 @@ impl Client {
 
     pub(super) fn flush(&mut self) -> Result<(), Error> {
         self.deadline = Instant::now() + crate::limits::FLUSH;
-        self.ask("flush", "flush_ack").map(drop)
+        self.tell("flush")?;
+        loop {
+            match self.expect("flush_ack") {
+                // Nobody has read the reply to a `finalize` that was only a notice.
+                Err(Error::Garbled(line)) if line.contains("finalize_ack") => {}
+                reply => return reply.map(drop),
+            }
+        }
     }
 
     /// Sends a request in one write, which Slurm insists on.
