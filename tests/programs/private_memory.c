@@ -90,9 +90,9 @@ static void gathers(void) {
 }
 
 int main(int argc, char **argv) {
-    /* The buffers that time the links would hide what grows with the job. */
+    /* Large blocks that only reserve address space would hide what grows with the job. */
     if (argc > 1 && strcmp(argv[1], "start") == 0)
-        heaviest_counted = 250 << 10;
+        heaviest_counted = 100 << 10;
     const Case cases[] = {CASE(start), CASE(sums), CASE(gathers)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }
