@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::error::{Cause, Failure};
-use crate::{CommId, Error, ErrorKind, Process};
+use crate::{CommId, Error, ErrorKind, PeerMap, Process};
 
 /// Why the program cannot wait for a request, and so never sees its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub(crate) struct Losses {
     /// The peers with which traffic has been cut off since the last recovery. Each comes with the communicator, if any,
     /// that the program may revoke instead.
     given_up: BTreeMap<(Option<CommId>, Process), Failure>,
+    /// The peers that were sent messages in communicators which have been forgotten since the last recovery.
+    pub forgotten_receivers: PeerMap<bool>,
     /// The first error of each send buffer since its last flush.
     unflushed: Vec<(u32, Error)>,
     /// Communicators that were freed with requests left in them after an error, each with the process that it blamed.
@@ -86,6 +88,7 @@ impl Losses {
     pub fn note_recovery(&mut self, comm: CommId) {
         self.standing.retain(|loss| loss.comm != comm && !loss.ends_with_any_recovery);
         self.given_up.clear();
+        self.forgotten_receivers = PeerMap::default();
     }
 
     pub fn has_any_in(&self, comm: CommId) -> bool {

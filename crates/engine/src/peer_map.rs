@@ -49,6 +49,17 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> PeerMap<T> {
         &mut self.open[place]
     }
 
+    /// The keys whose values `picks` accepts, in no order. It must not accept the default.
+    pub(crate) fn keys_where(&self, picks: impl Fn(T) -> bool) -> impl Iterator<Item = usize> {
+        let open = self.places.iter().map(|(&key, &place)| (key as usize, self.open[place as usize]));
+        let packed = self
+            .packed
+            .iter()
+            .flat_map(|(&number, page)| (number as usize * PAGE_ENTRIES..).zip(unpack(page)));
+        let all = open.chain(packed.filter(|&(key, _)| self.place(key).is_none()));
+        all.filter_map(move |(key, value)| picks(value).then_some(key))
+    }
+
     #[inline(never)]
     fn make_recent(&mut self, key: usize) -> usize {
         let place = self.place(key).unwrap_or_else(|| self.open_value(key));
@@ -155,5 +166,8 @@ mod tests {
         }
         assert!(!pages.packed.is_empty());
         assert!(plain.iter().enumerate().all(|(key, &value)| pages.get(key) == value));
+        let mut odd = Vec::from_iter(pages.keys_where(|value| value % 2 == 1));
+        odd.sort_unstable();
+        assert!(odd.into_iter().eq((0..plain.len()).filter(|&key| plain[key] % 2 == 1)));
     }
 }

@@ -135,6 +135,11 @@ impl PeerTable {
         self.channels.entry(peer).get_or_insert_default()
     }
 
+    /// The members that have been sent a point-to-point frame, and whose channels are not broken.
+    pub fn receivers(&self) -> impl Iterator<Item = Rank> {
+        self.channels.keys_where(|channel| channel.is_some_and(|it| it.has_had_messages && !it.is_broken))
+    }
+
     pub fn broken(&self, peer: Rank) -> Option<Failure> {
         let (_, &(end, stored)) = self.breaks.range(..=peer).next_back()?;
         (peer < end).then_some(Failure { culprit: stored.culprit ^ peer, ..stored })

@@ -3,7 +3,8 @@
 //! A standard send completes before its message arrives, so a broken channel may lose confirmed messages, in either
 //! direction. Nobody works out whether it has. A peer counts as given up in three cases:
 //!
-//! - its channel is broken while a send or a receive needs it, or its link breaks after messages were sent to it;
+//! - its channel is broken while a send or a receive needs it, or its link breaks after messages were sent to it, even
+//!   in a communicator that is long gone;
 //! - a receive or a probe from any rank finds nothing, while the peer lives and its channel is broken;
 //! - a receive or a probe fails because its channel is broken, for whatever fault and however long ago. That covers a
 //!   sender which died after it had finalized, and one which goes on sending after a recovery.
@@ -13,7 +14,7 @@ use shoal_plan::Rank;
 use crate::comm::Comm;
 use crate::error::{Cause, Failure};
 use crate::worker::Worker;
-use crate::{CommId, Fabric};
+use crate::{CommId, Engine, Fabric, Process};
 
 /// How far a closed communicator had come when the program last recovered.
 #[derive(Clone, Copy)]
@@ -88,6 +89,15 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// The communicator is about to be forgotten, though its messages may still be on their way.
+    pub(crate) fn note_forgetting(&self, worker: &mut Worker<F>) {
+        if self.peer_table.posted_frames > 0 && !self.peer_table.is_revoked && !self.is_left_behind() {
+            for peer in self.peer_table.receivers() {
+                *worker.requests.losses.forgotten_receivers.entry(self.peer_table.group.process(peer)) = true;
+            }
+        }
+    }
+
     /// `failure` keeps a receive or a probe from the messages of `peer`, or from those of any rank.
     #[cold]
     pub(crate) fn note_given_up(&self, worker: &mut Worker<F>, peer: Option<Rank>, failure: Failure) {
@@ -109,5 +119,17 @@ impl<F: Fabric> Comm<F> {
             Failure { cause, culprit, witness },
             (!is_unseen).then_some(table.id),
         );
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Does what [`Comm::note_break`] would have done, for frames of forgotten communicators that are stuck on their way to `peer`.
+    /// Only the first report is judged, since a peer is heard again before its channel has been repaired.
+    pub(super) fn note_forgotten_break(&mut self, peer: Process, cause: Cause) {
+        let (is_silent, witness) = (self.is_silent(peer), self.worker.config.me);
+        let losses = &mut self.worker.requests.losses;
+        if std::mem::take(losses.forgotten_receivers.entry(peer)) && !is_silent {
+            losses.give_up(peer, Failure { cause, culprit: peer, witness }, None);
+        }
     }
 }

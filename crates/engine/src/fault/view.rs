@@ -293,6 +293,7 @@ impl<F: Fabric> Engine<F> {
         let has_strays = comms.iter().any(is_stray);
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
+            self.note_forgotten_break(peer, link_fault(is_damaged));
         }
         self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
             comms.contains(&comm.peer_table.id)

@@ -304,7 +304,8 @@ async fn send_and_forget(caller: &Caller) -> CommId {
     comms[0]
 }
 
-fn finalize_with_a_stuck_message_on_a_forgotten_communicator() -> Vec<(Process, bool)> {
+#[test]
+fn a_message_that_is_stuck_fails_it_though_its_communicator_is_forgotten() {
     let work = async |caller: &Caller| {
         let comm = send_and_forget(caller).await;
         assert!(caller.me() != 1 || !receives(caller, comm, 0, 8).await);
@@ -314,20 +315,7 @@ fn finalize_with_a_stuck_message_on_a_forgotten_communicator() -> Vec<(Process, 
         it.refuse_relays();
         it.set_cut(0, 1, true);
     };
-    finalize_after(0, cut, work)
-}
-
-#[test]
-fn a_message_that_is_stuck_fails_it_though_its_communicator_is_forgotten() {
-    assert_eq!(finalize_with_a_stuck_message_on_a_forgotten_communicator()[1..], [(1, false), (2, true)]);
-}
-
-/// A known issue: see journal/bugs/sender-forgets-a-lost-message.md. Once it is mended, expect no panic.
-#[test]
-#[should_panic(expected = "the sender has no error")]
-fn it_fails_for_the_sender_of_that_message_too() {
-    let results = finalize_with_a_stuck_message_on_a_forgotten_communicator();
-    assert_eq!(results[0], (0, false), "the sender has no error");
+    assert_eq!(finalize_after(0, cut, work), [(0, false), (1, false), (2, true)]);
 }
 
 #[test]

@@ -266,6 +266,7 @@ impl<F: Fabric> Engine<F> {
             self.new_comms.forget(oldest);
             if let Some(comm) = self.comms.remove(&oldest) {
                 self.answers.bury(&comm);
+                comm.note_forgetting(&mut self.worker);
             }
         }
     }
