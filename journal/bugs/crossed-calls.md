@@ -43,10 +43,20 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Cost.** One store each time that a blocking call looks at its request.
 
-**Left open.** `MPI_Wait` shares its code with `MPI_Waitany`, which may return for another request. A neighbourhood collective need not wait for the rank in the muster. Both still wait for the deadline.
-
 **Attacked.** No valid program failed, with four real ranks and one of them 7 s late: asleep, in another communicator's barrier or a neighbourhood collective, behind a nonblocking barrier, or in a second thread, a user's operation, an attribute callback or an error handler.
-Seven kinds of crossed call all failed after 4.4 s (measured). Both tests fail with the old `reminder.rs`, and 10,000 fresh seeds pass (simulated). The neighbourhood collective now has [a test](../../tests/known/muster_meets_a_neighbourhood_collective/README.md).
+Seven kinds of crossed call all failed after 4.4 s (measured). Both tests fail with the old `reminder.rs`, and 10,000 fresh seeds pass (simulated).
 
 **Attacked again.** Three of four ranks made a group behind a pending `MPI_Ibarrier`, with one of them 6 s late and a latency of 100 ms. The fourth was already in the parent's next broadcast or duplication, which the others entered at once.
 All calls succeeded (measured). By reading, the request that a call blocked on earlier does no harm, since it counts only while it is still pending.
+
+## Against `MPI_Wait`, `MPI_Waitall` and neighbourhood collectives
+
+**How it showed.** The same, if the collective was nonblocking or a neighbourhood collective.
+
+**Cause.** The engine judged a query by the one request that a blocking call had named. A wait for a list named none, and an exchange was not taken to need anybody.
+
+**Fix.** A query only raises a flag. The caller's next look holds its own requests against the stuck waiters: any one if it waits for all, and every one if it waits for any. An exchange needs a waiter whose block has yet to match. The stored request is gone.
+
+**Test.** `making_a_group_against_a_wait_for_a_collective_is_a_mismatch` in `tests/suite/mismatches.rs`, whose three jobs hang without the fix. `so_does_one_that_meets_a_wait_for_a_nonblocking_collective` and the two tests after it, in `crates/sim/tests/sim/reminders.rs`, also have valid programs that look alike.
+
+**Left open.** An exchange that waits [by way of a third rank](../../tests/known/muster_meets_a_neighbourhood_collective/README.md), or only to send. The first needs a probe that follows the chain. In the second, credit that is on its way may yet end the send.

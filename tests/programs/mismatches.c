@@ -177,9 +177,32 @@ static void sides_cut_the_same_data_differently(void) {
     CHECK(error == MPI_SUCCESS, "class %d", class_of(error));
 }
 
+/* Rank 1 makes a group, while rank 0 waits for the collective of its parent that the argument picks. */
+static void collective_against_a_group(void) {
+    enum { LONG = 1 << 20 };
+    static char block[LONG], blocks[2 * LONG];
+    MPI_Comm ring = new_ring();
+    MPI_Group all;
+    MPI_Request requests[2];
+    MPI_Status statuses[2];
+    MPI_Comm_group(ring, &all);
+    double start = MPI_Wtime();
+    if (rank == 1) {
+        expect_mismatch(MPI_Comm_create_group(ring, all, 0, &made), "the group");
+    } else if (argument == 0) {
+        expect_mismatch(MPI_Neighbor_allgather(block, LONG, MPI_BYTE, blocks, LONG, MPI_BYTE, ring), "the exchange");
+    } else {
+        MPI_Ibarrier(ring, &requests[0]), MPI_Ibarrier(ring, &requests[1]);
+        CHECK(argument == 1 || MPI_Waitall(2, requests, statuses) == MPI_ERR_IN_STATUS, "both have failed");
+        expect_mismatch(argument == 1 ? MPI_Wait(requests, statuses) : statuses[0].MPI_ERROR, "the barrier");
+        MPI_Wait(&requests[1], statuses);
+    }
+    CHECK(MPI_Wtime() - start < 10, "it took %.1f s", MPI_Wtime() - start);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(makers),        CASE(shapes), CASE(unpaired_edges),
                                  CASE(element_sizes), CASE(halos),  CASE(sides),
-                                 CASE(sides_cut_the_same_data_differently)};
+                                 CASE(sides_cut_the_same_data_differently), CASE(collective_against_a_group)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

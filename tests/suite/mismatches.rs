@@ -32,6 +32,13 @@ fn an_extra_neighbourhood_collective_is_a_mismatch() {
 }
 
 #[test]
+fn making_a_group_against_a_wait_for_a_collective_is_a_mismatch() {
+    for (way, layout) in ["2x1", "1x2", "2x1"].into_iter().enumerate() {
+        passes(layout, &format!("collective_against_a_group {way}"));
+    }
+}
+
+#[test]
 fn any_two_sizes_of_a_users_element_are_told_apart() {
     passes("2,1", "element_sizes");
 }

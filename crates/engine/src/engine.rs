@@ -378,6 +378,9 @@ impl<F: Fabric> Engine<F> {
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request, IntoIter: Clone>) {
         let requests = requests.into_iter();
         self.worker.requests.insisted = requests.clone().next();
+        if self.create_queries.may_be_crossed {
+            self.look_for_crossed_collective(requests.clone(), false);
+        }
         if self.worker.keeps_message_deadlines() {
             if self.worker.anybody_spent
                 && let Some((comm, request, failure)) = self.first_if_all(requests.clone(), Comm::prognosis)
@@ -392,7 +395,6 @@ impl<F: Fabric> Engine<F> {
     /// Like [`insist`](Self::insist), for a request that nobody can cancel, and a caller that has no time limit.
     #[inline]
     pub fn block_on(&mut self, request: Request) {
-        self.worker.requests.blocking = Some(request);
         if self.worker.anybody_spent {
             self.give_up_if_hopeless([request]);
         }
@@ -403,6 +405,9 @@ impl<F: Fabric> Engine<F> {
     /// could yet cancel it.
     #[inline]
     pub fn insist_on_all(&mut self, requests: impl Iterator<Item = Request> + Clone) {
+        if self.create_queries.may_be_crossed {
+            self.look_for_crossed_collective(requests.clone(), true);
+        }
         if self.worker.anybody_spent {
             for request in requests.clone() {
                 if self.first_if_all([request], Comm::prognosis).is_some() {

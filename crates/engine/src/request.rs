@@ -78,8 +78,6 @@ pub(crate) struct Requests {
     pub pending: usize,
     /// The last request that the caller has blocked on.
     pub insisted: Option<Request>,
-    /// The last request without whose end a call could not return.
-    pub blocking: Option<Request>,
     /// The caller is computing at length, and so waits for none.
     pub is_unattended: bool,
     /// The pending requests that wait for a message from another node.

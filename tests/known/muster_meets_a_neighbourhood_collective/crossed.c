@@ -10,20 +10,19 @@ static void on_alarm(int signal) {
 }
 
 int main(void) {
-    int rank, theirs, error;
-    MPI_Comm pair, made;
-    MPI_Group both;
+    int rank, theirs[2], error = MPI_SUCCESS;
+    MPI_Comm chain, made;
+    MPI_Group all;
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    int other = 1 - rank;
-    MPI_Dist_graph_create_adjacent(MPI_COMM_WORLD, 1, &other, MPI_UNWEIGHTED, 1, &other, MPI_UNWEIGHTED,
-                                   MPI_INFO_NULL, 0, &pair);
-    MPI_Comm_set_errhandler(pair, MPI_ERRORS_RETURN);
-    MPI_Comm_group(pair, &both);
+    MPI_Cart_create(MPI_COMM_WORLD, 1, (int[]){3}, (int[]){0}, 0, &chain);
+    MPI_Comm_set_errhandler(chain, MPI_ERRORS_RETURN);
+    MPI_Comm_group(chain, &all);
     signal(SIGALRM, on_alarm);
     alarm(12);
-    if (rank == 0) error = MPI_Neighbor_allgather(&rank, 1, MPI_INT, &theirs, 1, MPI_INT, pair);
-    else error = MPI_Comm_create_group(pair, both, 0, &made);
+    for (int step = 0; rank < 2 && step < 2 && !error; step++)
+        error = MPI_Neighbor_allgather(&rank, 1, MPI_INT, theirs, 1, MPI_INT, chain);
+    if (rank == 2) error = MPI_Comm_create_group(chain, all, 0, &made);
     alarm(0);
     puts(error == MPI_SUCCESS ? "BUG: the call has succeeded" : "fine");
     return MPI_Finalize();

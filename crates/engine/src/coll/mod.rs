@@ -553,10 +553,10 @@ impl<F: Fabric> Collectives<F> {
         Some((oldest.request, oldest.signature, &oldest.invocation.call))
     }
 
-    /// Whether this is the request of the call that was made last, and that has not ended.
-    pub fn is_latest(&self, request: Request) -> bool {
-        let mut backs = self.lane_queues.iter().filter_map(|lane_queue| lane_queue.queue.back());
-        backs.any(|it| it.request == request && it.signature.has_number(self.calls))
+    /// Whether this is the request of a call that comes after the first `calls`, and that has not ended.
+    pub fn is_beyond(&self, request: Request, calls: u64) -> bool {
+        let mut pending = self.lane_queues.iter().flat_map(|lane_queue| &lane_queue.queue);
+        pending.any(|it| it.request == request && it.signature.is_beyond(calls))
     }
 
     pub fn is_transposing(&self) -> bool {

@@ -139,6 +139,7 @@ impl<F: Fabric> Engine<F> {
     /// For a caller that is about to insist, but may return with its requests still pending. It is not stuck.
     pub fn drop_deadlock_probes(&mut self) {
         self.worker.deadlock_probes.open.clear();
+        self.create_queries.may_be_crossed = false;
     }
 
     /// For a caller that is blocked on any of `requests`, or in a `probe`. It begins a deadlock probe each

@@ -30,6 +30,8 @@ pub struct Subtask<M> {
 }
 
 pub(crate) struct Exchange {
+    /// Its place among the communicator's collectives.
+    pub number: u64,
     sends: Vec<Request>,
     /// Each receive, with the sender, the whole tag and the length that it expects.
     receives: Vec<(Request, Rank, Tag, usize)>,
@@ -59,7 +61,13 @@ impl<F: Fabric> Engine<F> {
             }
             let number = comm.collectives.calls;
             if comm.error_state.comm_error.is_some() {
-                return Exchange { sends: Vec::new(), receives: Vec::new(), has_failed: true, deadline };
+                return Exchange {
+                    number,
+                    sends: Vec::new(),
+                    receives: Vec::new(),
+                    has_failed: true,
+                    deadline,
+                };
             }
             let receive = |Subtask { peer, label, buffer }: Subtask<_>| {
                 let (tag, bytes) = (exchange_tag(number, kind, label), buffer.bytes);
@@ -69,7 +77,13 @@ impl<F: Fabric> Engine<F> {
             let send = |Subtask { peer, label, buffer }| {
                 comm.send(worker, (peer, exchange_tag(number, kind, label), SendMode::Standard), buffer).0
             };
-            Exchange { sends: sends.into_iter().map(send).collect(), receives, has_failed: false, deadline }
+            Exchange {
+                number,
+                sends: sends.into_iter().map(send).collect(),
+                receives,
+                has_failed: false,
+                deadline,
+            }
         });
         self.begin(comm, Work::Exchange(exchange))
     }
@@ -135,7 +149,7 @@ impl Exchange {
     }
 
     /// The peers whose messages have yet to match.
-    fn senders<F: Fabric>(&self, comm: &Comm<F>) -> impl Iterator<Item = Rank> {
+    pub fn senders<F: Fabric>(&self, comm: &Comm<F>) -> impl Iterator<Item = Rank> {
         self.receives.iter().filter_map(|&(receive, sender, tag, _)| {
             comm.incoming.is_posted(receive, pattern(sender, tag)).then_some(sender)
         })

@@ -481,9 +481,7 @@ fn so_does_one_that_meets_any_blocking_collective() {
     simulate(program, |_, _| {});
 }
 
-/// A known issue: `MPI_Wait` only insists, as `MPI_Waitany` does. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "they still wait")]
 fn so_does_one_that_meets_a_wait_for_a_nonblocking_collective() {
     let endings = std::cell::Cell::new(0);
     let program = async |caller: Caller| {
@@ -503,6 +501,71 @@ fn so_does_one_that_meets_a_wait_for_a_nonblocking_collective() {
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);
     while simulation.step(2 * PROMISED) {}
     assert!(endings.get() == 2, "they still wait");
+}
+
+/// Rank 0 waits for a duplicate, which rank 1 starts only after its muster, and for a message that comes at 20 s.
+#[test]
+fn a_wait_for_several_requests_is_crossed_with_a_muster_only_if_it_needs_them_all() {
+    for (needs_all, has_time_limit) in [(false, false), (true, true), (true, false)] {
+        let program = async |caller: &Caller, world| {
+            let (me, group) = (caller.me(), caller.select(world, 0..2));
+            let start = || caller.with(|engine| engine.duplicate(world));
+            let early = (me != 1).then(start);
+            if me == 2 {
+                until(caller, 20).await;
+                caller.finish(caller.send(world, 0, 0, vec![1], SendMode::Standard)).await.unwrap();
+            } else if me == 0 {
+                let requests = [early.unwrap(), caller.receive(world, Some(2), Some(0), 1).request];
+                let look = |engine: &mut shoal_engine::Engine<_>| {
+                    if has_time_limit {
+                        engine.drop_deadlock_probes();
+                    }
+                    if needs_all {
+                        engine.insist_on_all(requests.into_iter())
+                    } else {
+                        engine.insist(requests)
+                    }
+                    requests.into_iter().any(|it| engine.is_complete(it)).then_some(())
+                };
+                caller.wait(look).await;
+            }
+            let is_crossed = needs_all && !has_time_limit;
+            if me < 2 {
+                let made = caller.run(|engine| engine.create_from_group(world, group, 0)).await;
+                assert_eq!((made.is_err(), caller.now() < PROMISED), (is_crossed, is_crossed));
+            }
+            let duplicate = early.unwrap_or_else(start);
+            assert_eq!(caller.run(|_| duplicate).await.is_err(), is_crossed);
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+/// Rank 0 waits in an exchange for rank 1, which is in its muster, or else for rank 2, which is only late.
+#[test]
+fn an_exchange_is_crossed_with_a_muster_only_if_it_needs_the_rank_that_is_in_that() {
+    for source in [1, 2] {
+        let program = async |caller: &Caller, world| {
+            let (me, is_crossed) = (caller.me(), source == 1);
+            let muster = async || {
+                let group = caller.select(world, 0..2);
+                let made = caller.run(|engine| engine.create_from_group(world, group, 0)).await;
+                assert_eq!((made.is_err(), caller.now() < PROMISED), (is_crossed, is_crossed));
+            };
+            match me {
+                1 => muster().await,
+                2 => until(caller, 20).await,
+                _ => {}
+            }
+            let peers = [&[0][..usize::from(me == source)], &[source][..usize::from(me == 0)]];
+            let received = super::mismatches::exchange(caller, world, 0, 7, peers).await;
+            if me == 0 {
+                assert_eq!(received.ok(), (!is_crossed).then(|| vec![7]));
+                muster().await;
+            }
+        };
+        simulate(program, |_, _| {});
+    }
 }
 
 #[test]

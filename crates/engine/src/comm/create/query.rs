@@ -13,7 +13,7 @@
 //!
 //! Queries also reveal two processes that have long waited for each other in different calls, as when they give
 //! different tags. Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects
-//! the other's. A from-group creation is also crossed with a blocking collective of its parent, and that closes the
+//! the other's. A from-group creation is also crossed with a wait for a collective of its parent, and that closes the
 //! parent.
 
 use std::collections::VecDeque;
@@ -88,6 +88,8 @@ struct Waiter {
 pub(crate) struct CreateQueries {
     /// Kept because a waiter that has given up sends no more queries.
     unanswered: VecDeque<Waiter>,
+    /// A stuck waiter has asked since the caller's wait was last held against the waiters.
+    pub(crate) may_be_crossed: bool,
     /// The latest forecast to arrive: the waiting leader's context id, and the failure.
     pub(crate) forecast: Option<(u64, Finding)>,
     /// How many requests had been made when this process last got a new communicator.
@@ -159,23 +161,55 @@ impl<F: Fabric> Engine<F> {
         .then(|| self.comms[&id].peer_table.blame(peer, Cause::Crossed))
     }
 
-    /// Whether `from` is stuck waiting for this process, which is blocked in a collective that `from` has yet to enter.
-    fn crosses_collective(&self, id: CommId, from: Rank, create_query: CreateQuery) -> bool {
-        let (comm, Some(blocking)) = (&self.comms[&id], self.worker.requests.blocking) else { return false };
-        let task = self.tasks.get(&blocking.index).filter(|task| task.request == blocking);
-        let is_latest = |request| comm.collectives.is_latest(request);
-        let needs_latest = match task.map(|task| &task.work) {
-            Some(Work::Continuation(barrier, _)) => is_latest(*barrier),
-            Some(Work::Sequence(sequence)) => sequence.parts().any(is_latest),
-            _ => is_latest(blocking),
+    /// For a caller that blocks until one of `requests` completes, or all if it `needs_all`. If that needs a collective which
+    /// a stuck waiter has yet to enter, its communicator is closed.
+    #[cold]
+    pub(crate) fn look_for_crossed_collective(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        needs_all: bool,
+    ) {
+        self.create_queries.may_be_crossed = false;
+        if self.worker.fabric.has_other_callers() {
+            return;
+        }
+        let mut waiters = requests.map(|request| self.waiter_across(request));
+        let crossed = if needs_all {
+            waiters.flatten().next()
+        } else {
+            waiters.try_fold(None, |_, it| it.map(Some)).flatten()
         };
-        create_query.question.is_stuck
-            && create_query.question.has_parent
-            && create_query.calls < comm.collectives.calls
-            && needs_latest
-            && self.is_unanswered(id, from, create_query)
-            && !comm.outgoing.has_any_for(from)
-            && !self.worker.fabric.has_other_callers()
+        if let Some(Waiter { comm, rank, .. }) = crossed {
+            self.with_comm(comm, |comm, worker| {
+                comm.close(worker, comm.peer_table.blame(rank, Cause::Crossed))
+            });
+            self.has_news = true;
+        }
+    }
+
+    /// A peer that is stuck waiting for this process, and has yet to enter the collective `request`, which needs it.
+    fn waiter_across(&self, request: Request) -> Option<Waiter> {
+        let id = self.worker.requests.pending_in(request)?;
+        let (comm, task) =
+            (self.comms.get(&id)?, self.tasks.get(&request.index).filter(|it| it.request == request));
+        let is_across = |&&Waiter { comm: parent, rank, create_query: query, .. }: &&Waiter| {
+            let is_later = |request| comm.collectives.is_beyond(request, query.calls);
+            let is_needed = || match task.map(|task| &task.work) {
+                Some(Work::Continuation(barrier, _)) => is_later(*barrier),
+                Some(Work::Sequence(sequence)) => sequence.parts().any(is_later),
+                Some(Work::Exchange(it)) => {
+                    it.number > query.calls && it.senders(comm).any(|from| from == rank)
+                }
+                _ => is_later(request),
+            };
+            parent == id
+                && query.question.is_stuck
+                && query.question.has_parent
+                && self.is_unanswered(id, rank, query)
+                && is_needed()
+                && !comm.outgoing.has_tag_for(rank, query.address(id).control_message_tag())
+        };
+        self.create_queries.unanswered.iter().find(is_across).copied()
     }
 
     /// Sends `peer` a query for this call's control message, unless that has come or is coming.
@@ -281,11 +315,8 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn heed(&mut self, id: CommId, from: Rank, create_query: CreateQuery) {
-        if self.crosses_collective(id, from, create_query) {
-            return self.with_comm(id, |comm, worker| {
-                comm.close(worker, comm.peer_table.blame(from, Cause::Crossed))
-            });
-        }
+        self.create_queries.may_be_crossed |=
+            create_query.question.is_stuck && create_query.question.has_parent;
         let address = create_query.address(id);
         if !create_query.question.has_parent && self.is_barred(address, from) {
             for _ in 0..=create_query.earlier {

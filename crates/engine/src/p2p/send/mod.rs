@@ -755,6 +755,10 @@ impl<M: Clone> Outgoing<M> {
         self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().next().is_some())
     }
 
+    pub fn has_tag_for(&self, to: Rank, tag: Tag) -> bool {
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().any(|it| it.tag == tag))
+    }
+
     /// Ends all that is unfinished towards the receivers that `affects` picks.
     pub fn fail<F: Fabric<Region = M>>(
         &mut self,
