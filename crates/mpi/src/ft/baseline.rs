@@ -1,10 +1,9 @@
 //! What the process had when it entered the resilient loop. A survivor goes back to that, and so begins each pass as a spare does.
 
-use std::ffi::{OsStr, OsString, c_int};
+use std::ffi::{OsStr, c_int};
 
-use shoal::FailureKind;
 use shoal::raw::{self, Action};
-use shoal_os::bookmarks::{Bookmarks, Parked};
+use shoal_os::bookmarks::Bookmarks;
 use shoal_os::fortran_units::{Connection, Units};
 use shoal_os::{Region, open_files};
 
@@ -20,14 +19,10 @@ pub struct Baseline {
     files: Vec<File>,
     windows: Vec<Win>,
     buffer: buffered::Attachment,
-    bookmarks: Bookmarks,
-    /// Those of them that the last recovery has parked.
-    pub parked: Vec<Parked>,
+    pub bookmarks: Bookmarks,
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
-    /// The name of the loop's own folder, once a pass has begun.
-    spared: Option<OsString>,
 }
 
 fn of_system(cause: std::io::Error) -> Error {
@@ -58,9 +53,7 @@ impl Baseline {
             buffer: buffered::Attachment::now(),
             units: Units::find().map_or(Ok(Vec::new()), Units::connections).map_err(of_system)?,
             bookmarks: Bookmarks::take().map_err(of_system)?,
-            parked: Vec::new(),
             closed_units: Vec::new(),
-            spared: None,
         })
     }
 
@@ -71,21 +64,11 @@ impl Baseline {
         comm::replace_world(None);
     }
 
-    /// If `error` says that this rank was left out, its files may be another's by now, and an exit must not write its buffers there.
-    pub fn give_up_files_if_left_out(&self, error: &Error) {
-        let kind = error.failure().map(|failure| failure.kind);
-        if let (Some(FailureKind::Evicted | FailureKind::NoMajority), Some(spared)) = (kind, &self.spared) {
-            // The program gets an error either way.
-            let _ = open_files::disconnect_all(spared);
-        }
-    }
-
     /// Undoes what any failed pass has left, and makes `world` the program's. It returns once all ranks have, so that no
     /// old write lands among the new. Files in a folder with the name `spared` are the loop's own.
     ///
     /// No callback of the program's is run, since its state may have been on the stack.
     pub fn begin_pass(&mut self, world: raw::Comm, is_first: bool, spared: &OsStr) -> Result {
-        self.spared = Some(spared.to_owned());
         io::rollback::finish_calls();
         request::free_all_but(&self.requests);
         rma::WINDOWS.remove_all_but(&self.windows);
@@ -99,9 +82,8 @@ impl Baseline {
         self.members = world.group().clone();
         comm::replace_world(Some(world));
         if !is_first {
-            self.parked.clear();
             self.write_out_and_close(spared).map_err(of_system)?;
-            self.parked = self.bookmarks.park_moved(spared).map_err(of_system)?;
+            self.bookmarks.park_moved(spared).map_err(of_system)?;
         }
         io::rollback::abandon_all_but(&self.files)?;
         comm::get(COMM_WORLD)?.run(Action::BARRIER)?;
@@ -122,7 +104,7 @@ impl Baseline {
 
     /// Fails if anything that the pass has written has missed its file, or if it has read from no known place.
     pub fn check_files(&self, spared: &OsStr) -> Result {
-        Parked::check_unread(&self.parked, spared).map_err(of_system)?;
+        self.bookmarks.check_unread(spared).map_err(of_system)?;
         let is_astray = |&&unit: &&c_int| Units::find().is_some_and(|units| units.has_default_file(unit));
         if let Some(unit) = self.closed_units.iter().find(is_astray) {
             fail!(

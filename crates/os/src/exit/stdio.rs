@@ -39,8 +39,8 @@ unsafe extern "C" {
     fn __fpending(stream: *mut Stream) -> usize;
     fn __freadable(stream: *mut Stream) -> c_int;
     fn __fwriting(stream: *mut Stream) -> c_int;
-    fn ftrylockfile(stream: *mut Stream) -> c_int;
-    fn funlockfile(stream: *mut Stream);
+    pub(crate) fn ftrylockfile(stream: *mut Stream) -> c_int;
+    pub(crate) fn funlockfile(stream: *mut Stream);
     fn fflush_unlocked(stream: *mut Stream) -> c_int;
 }
 
@@ -121,6 +121,20 @@ pub(super) fn save(in_use: Descriptors) {
         for _ in (0..STREAMS).take_while(|_| !next.get().is_null()) {
             attempt(FLUSH_TIMEOUT, &flush_next);
         }
+    }
+}
+
+/// Those for which a stream holds unwritten text. It is for a process that goes on.
+pub(crate) fn descriptors_with_output() -> Vec<c_int> {
+    // SAFETY: the list is locked meanwhile, so no stream is freed.
+    unsafe {
+        _IO_list_lock();
+        let all = streams()
+            .filter(|&it| (*it).descriptor >= 0 && __fpending(it) > 0)
+            .map(|it| (*it).descriptor)
+            .collect();
+        _IO_list_unlock();
+        all
     }
 }
 

@@ -69,6 +69,16 @@ impl<'job> Communicator<'job> {
         self.raw.has_been_used()
     }
 
+    /// Whether it is the communicator that joining the job gave.
+    pub fn is_world(&self) -> bool {
+        self.raw.is_world()
+    }
+
+    /// Makes it the job's [world](super::Job::world). That is for the end of the resilient loop, and only the first call counts.
+    pub fn become_world(&self) {
+        self.job.last_world.get_or_init(|| self.raw.clone());
+    }
+
     /// What errors call this process's node.
     pub fn node_name(&self) -> &str {
         self.job.node_name()
@@ -82,6 +92,18 @@ impl<'job> Communicator<'job> {
     /// Has a call on any thread [revoke all](Self::revoke_all) before it returns a failure that `is_fault`. It replaces the rule before.
     pub fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
         self.raw.revoke_all_on(is_fault);
+    }
+
+    /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
+    pub fn watching_for_exclusion<T>(
+        &self,
+        work: impl FnOnce() + Send + 'static,
+        body: impl FnOnce() -> T,
+    ) -> T {
+        self.job.on_exclusion(Some(Box::new(work)));
+        let result = body();
+        self.job.on_exclusion(None);
+        result
     }
 
     /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.

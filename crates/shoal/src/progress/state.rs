@@ -37,6 +37,8 @@ pub struct State {
     pub next_tick: Option<Instant>,
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
+    /// The engine's count when the launcher was last told of them.
+    told_recoveries: usize,
     pub is_stopped: bool,
     /// Set while the program is exiting with requests pending.
     pub(super) standstill: Option<Standstill>,
@@ -47,6 +49,8 @@ pub struct State {
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
     pub next_doubtful_wait: Timespec,
+    /// See [`Runtime::on_exclusion`](super::Runtime::on_exclusion).
+    pub(super) on_exclusion: Option<Box<dyn FnOnce() + Send>>,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
@@ -71,12 +75,14 @@ impl State {
             parked: Vec::new(),
             next_tick: None,
             is_dismissed: false,
+            told_recoveries: 0,
             is_stopped: false,
             standstill: None,
             sleepers_question: None,
             copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
+            on_exclusion: None,
             is_dozing: true,
             passes: 0,
             short_calls: ShortCalls::default(),
@@ -321,6 +327,11 @@ impl State {
                 }
                 AsyncEvent::Dismissed => self.is_dismissed = true,
             }
+        }
+        if std::mem::replace(&mut self.told_recoveries, self.engine.count_recoveries())
+            != self.told_recoveries
+        {
+            ending::report_losses(&self.engine);
         }
         if self.engine.take_news() || self.is_dismissed {
             self.wake_parked();
