@@ -12,3 +12,6 @@ The error is late, which stays open. Such a lock makes the same calls as a count
 **Test.** `loops_that_fetch_news_pass_for_work_only_for_a_time`, in `crates/engine/src/rma/polling.rs`. It replaces an assertion that demanded the hang. `a_spin_lock_by_fetch_and_add_fails_within_ten_seconds` is expected to fail.
 
 **Cost.** A pause of over about 23 s fails a window from which others keep fetching, even if none needs the paused rank.
+
+**Why no limit is right.** `while (fetch_and_add(word) != 0)` waits for a holder to clear the word, and `while (fetch_and_add(word) < TASKS)` draws tasks. The two make the same calls and get the same values, and the silent rank may have touched the word in both.
+Only the comparison differs, and Shoal cannot see that. Any limit is late for the first, needless for the second, or both.

@@ -101,17 +101,26 @@ static void lock_after_a_timeout(void) {
     CHECK(!MPI_Win_free(&window), "nothing has failed");
 }
 
-/* Rank 0 polls its own part for a put that the paused rank 1 never makes. */
+/* Counts in one epoch, and then has an empty one, in which a program would read its flag. */
+static int count_and_look(void) {
+    static const int nothing = 0;
+    int error = MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+    error = error ?: MPI_Accumulate(&nothing, 1, MPI_INT, 0, 0, 1, MPI_INT, MPI_SUM, window) ?: MPI_Win_unlock(0, window);
+    return error ?: MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window) ?: MPI_Win_unlock(0, window);
+}
+
+/* Rank 0 polls its own part for a put that the paused rank 1 never makes: by syncs, or with an argument by locks. */
 static void polling_for_a_paused_rank(void) {
     volatile int *flag = allocate();
     int pid = getpid(), error = 0;
     MPI_Bcast(&pid, 1, MPI_INT, 1, WORLD);
     while (rank == 1)
         pause();
-    MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+    if (!argument)
+        MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
     kill(pid, SIGSTOP);
     for (double end = MPI_Wtime() + 10; !*flag && !error && MPI_Wtime() < end; usleep(1000))
-        error = MPI_Win_sync(window);
+        error = argument ? count_and_look() : MPI_Win_sync(window);
     kill(pid, SIGKILL);
     CHECK(class_of(error) == MPIX_ERR_PROC_FAILED, "it ended with %d", error);
     size--, finalize_class = MPIX_ERR_PROC_FAILED;

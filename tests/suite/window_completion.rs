@@ -150,6 +150,12 @@ fn polling_a_window_notices_a_paused_member() {
 }
 
 #[test]
+fn so_does_polling_under_locks_between_other_accesses() {
+    let run = Program::test("lock_order").job("polling_for_a_paused_rank 1").layout("2x1").run();
+    assert_eq!(run.assert_passed_with_status(KILLED), 1);
+}
+
+#[test]
 fn a_fault_from_before_a_window_was_made_does_not_excuse_its_failure() {
     let run = run("1x3", "free_after_a_second_crash");
     assert!(run.stderr.contains("MPI_Win_free") && !run.stdout.contains("went on"), "{run}");

@@ -1,11 +1,12 @@
 //! Failing a window that the program polls while a member is silent.
 //!
 //! A loop that waits for a store names nobody, so any member may be the one that it needs. But a program that gets on with its
-//! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of three kinds:
+//! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of four kinds:
 //!
-//! - looks that find nothing new: `MPI_Win_sync`, or fetches whose results this rank has had before;
+//! - looks that find nothing new: `MPI_Win_sync`, an empty epoch on the rank's own part, or fetches whose results this rank has had before;
 //! - flushes and unlocks with no access between them, which can only be there to order the program's own loads;
-//! - a far longer one of any fetches, since a loop that waits may see values that it or a third rank keeps changing.
+//! - a far longer one of any fetches, since a loop that waits may see values that it or a third rank keeps changing;
+//! - a still longer one of any flushes and unlocks, since a loop that waits by its own loads may also keep putting.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,14 +25,20 @@ const FEWEST_TURNS: usize = 3;
 const RESULTS: usize = 1 << 14;
 /// How long fetches of new values pass for work.
 const LONGEST_FETCHING: Duration = Duration::from_secs(15);
+/// How long puts and accumulates do.
+const LONGEST_STORING: Duration = Duration::from_secs(60);
 
 /// What the program has done with a window.
 #[derive(Clone, Copy)]
 pub enum WindowUse {
     /// Made the stores of others visible to its loads.
     Sync,
-    /// Flushed or unlocked.
+    /// Locked its own part, perhaps among others.
+    OwnLock,
+    /// Flushed.
     Completion,
+    /// Unlocked.
+    Unlock,
     /// Put or accumulated, with no result.
     Store,
     /// Fetched something. This is a hash of its place and its value.
@@ -47,6 +54,9 @@ pub(super) struct Polling {
     without_news: Streak,
     without_access: Streak,
     fetching: Streak,
+    completing: Streak,
+    /// The rank has made no access since it locked its own part.
+    is_epoch_empty: bool,
 }
 
 #[derive(Default)]
@@ -78,9 +88,21 @@ impl Polling {
         if matches!(what, WindowUse::Fetch(_)) && self.fetching.extend(now, LONGEST_FETCHING) {
             return true;
         }
+        self.is_epoch_empty &= !matches!(what, WindowUse::Store | WindowUse::Fetch(_));
         match what {
             WindowUse::Sync => return self.without_news.extend(now, WINDOW_HEARTBEAT_WAIT),
-            WindowUse::Completion => return self.without_access.extend(now, WINDOW_HEARTBEAT_WAIT),
+            WindowUse::OwnLock => {
+                self.is_epoch_empty = true;
+                return false;
+            }
+            WindowUse::Completion => {
+                return self.without_access.extend(now, WINDOW_HEARTBEAT_WAIT)
+                    || self.completing.extend(now, LONGEST_STORING);
+            }
+            WindowUse::Unlock => {
+                return std::mem::take(&mut self.is_epoch_empty) && self.note(WindowUse::Sync, now)
+                    || self.note(WindowUse::Completion, now);
+            }
             WindowUse::Store => {}
             WindowUse::Fetch(result) if !self.is_news(result) => {
                 self.without_access.restart(now);
@@ -140,7 +162,8 @@ mod tests {
 
     #[test]
     fn loops_that_learn_nothing_are_waiting() {
-        let loops: [&[WindowUse]; 5] = [
+        let loops: [&[WindowUse]; 6] = [
+            &[Store, Unlock, OwnLock, Unlock],
             &[Sync],
             &[Completion],
             &[Fetch(0), Completion],
@@ -170,9 +193,18 @@ mod tests {
     }
 
     #[test]
+    fn a_loop_that_puts_and_flushes_does_not_hang() {
+        let mut polling = Polling::default();
+        let mut is_waiting =
+            |s| [Store, Completion].into_iter().any(|it| polling.note(it, Duration::from_secs(s)));
+        assert_eq!((0..3600).find(|&s| is_waiting(s)), Some(60));
+    }
+
+    #[test]
     fn loops_that_only_store_or_expose_are_not_waiting() {
         for period_ms in [1, 1000, 5000] {
             assert_eq!(verdict(period_ms, |_| vec![Completion, Store, Completion, Completion]), None);
+            assert_eq!(verdict(period_ms, |_| vec![OwnLock, Completion, Store, Unlock, Unlock]), None);
             assert_eq!(verdict(period_ms, |_| vec![Exposure, Sync]), None);
         }
     }

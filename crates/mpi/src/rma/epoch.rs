@@ -221,6 +221,9 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
     epochs.locks.insert(target, hold);
     epochs.is_fenced = false;
     drop(epochs);
+    if target == window.raw.comm().rank() {
+        window.raw.note_use(WindowUse::OwnLock);
+    }
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock(target, access) };
     Ok(locked
         .and_then(|()| window.raw.sync())
@@ -234,6 +237,7 @@ pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
     epochs.refuse_second_epoch(all(window))?;
     (epochs.lock_all, epochs.is_fenced) = (Some(hold), false);
     drop(epochs);
+    window.raw.note_use(WindowUse::OwnLock);
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock_all() };
     Ok(locked
         .and_then(|()| window.raw.sync())
@@ -247,7 +251,7 @@ pub fn win_unlock(rank: c_int, window: Win) -> Result {
     let Some(target) = window.target(rank)? else { return Ok(()) };
     let Some(&hold) = lock(&window.epochs).locks.get(&target) else { return unmatched("MPI_Win_lock") };
     window.latest.end(target);
-    window.raw.note_use(WindowUse::Completion);
+    window.raw.note_use(WindowUse::Unlock);
     let released = window.release(target, hold);
     lock(&window.epochs).locks.remove(&target);
     Ok(released?)
@@ -257,7 +261,7 @@ pub fn win_unlock_all(window: Win) -> Result {
     let window = rma::get(window)?;
     let Some(hold) = lock(&window.epochs).lock_all else { return unmatched("MPI_Win_lock_all") };
     window.latest.end(LatestEpoch::ALL_LOCKED);
-    window.raw.note_use(WindowUse::Completion);
+    window.raw.note_use(WindowUse::Unlock);
     let released = window.release_all(hold);
     lock(&window.epochs).lock_all = None;
     Ok(released?)
