@@ -177,7 +177,7 @@ pub const EVICTION_REQUEST_LIFE: Duration = Duration::from_secs(7);
 pub const RIVAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an agreement waits for a vote of the job, though a majority is heard, before it counts as having no quorum.
 pub const VOTE_DEADLINE: Duration = Duration::from_secs(15);
-/// How long an agreement goes without a quorum before its calls may fail. One that was open when the silence
+/// How long an agreement goes without a quorum, in all, before its calls may fail. One that was open when the silence
 /// began then fails within 10 s, like any collective.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.

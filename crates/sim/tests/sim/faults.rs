@@ -262,9 +262,8 @@ fn a_slow_node_is_not_left_out_while_many_ranks_connect_to_it() {
     all_pass(faults::FIRST_WITH_WEATHER + 2050, 1);
 }
 
-/// A known issue. Once it is mended, expect no panic.
+/// Three outages follow each other, and the second is just too short to fail a call by itself.
 #[test]
-#[should_panic(expected = "a vote took")]
 fn a_vote_ends_in_time_after_outages() {
     all_pass(9_000_910_045_490, 1);
 }

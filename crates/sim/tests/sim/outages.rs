@@ -151,6 +151,18 @@ fn a_rank_that_gives_up_a_shrink_is_in_no_new_group_and_stays_in_the_job() {
     }
 }
 
+/// Runs `program` on two nodes that are 4 ms apart, and whose link is cut from the first second to the sixteenth.
+fn with_a_cut_on_a_slow_link(program: impl AsyncFn(Caller)) {
+    let mut setup = Setup::new(&Layout::block(&[1, 1]), 0);
+    setup.hardware.latency = Duration::from_millis(4);
+    let mut simulation = Simulation::new(&setup, |caller| program(caller));
+    for (at, is_cut) in [(1, true), (16, false)] {
+        while simulation.step(at * SECOND) {}
+        simulation.set_cut(0, 1, is_cut);
+    }
+    while simulation.step(90 * SECOND) {}
+}
+
 /// The cut comes in each millisecond of a shrink, so that in some runs only one rank has the new group.
 #[test]
 fn a_rank_that_misses_a_decided_shrink_gets_it_by_the_same_call_or_leaves_the_job() {
@@ -187,17 +199,47 @@ fn a_rank_that_misses_a_decided_shrink_gets_it_by_the_same_call_or_leaves_the_jo
                 }
                 _ = caller.run(Engine::finalize).await;
             };
-            let mut setup = Setup::new(&Layout::block(&[1, 1]), 0);
-            setup.hardware.latency = Duration::from_millis(4);
-            let mut simulation = Simulation::new(&setup, program);
-            for (at, is_cut) in [(1, true), (16, false)] {
-                while simulation.step(at * SECOND) {}
-                simulation.set_cut(0, 1, is_cut);
-            }
-            while simulation.step(90 * SECOND) {}
+            with_a_cut_on_a_slow_link(program);
         }
         assert!(misses.get() > 0, "no cut came between the ranks' results");
     }
+}
+
+/// How many ranks fail for good, in runs whose outage begins in each millisecond of an agree. Both then recover by a shrink.
+fn ranks_lost_to_an_agree_that_is_cut(repeats: bool) -> usize {
+    let (lost, splits) = (Cell::new(0), Cell::new(0));
+    for lead_ms in 0..40 {
+        let takers = Cell::new(0);
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let agree = async || !has_no_quorum(&caller.run(|engine| engine.agree(world, 1)).await);
+            caller.compute(SECOND - Duration::from_millis(lead_ms) - caller.now()).await;
+            let is_taken = agree().await;
+            takers.set(takers.get() + usize::from(is_taken));
+            while !is_taken && repeats && !agree().await {}
+            caller.compute(SECOND).await;
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            lost.set(lost.get() + usize::from(caller.with(|engine| engine.is_excluded())));
+            _ = caller.run(Engine::finalize).await;
+        };
+        with_a_cut_on_a_slow_link(program);
+        splits.set(splits.get() + usize::from(takers.get() == 1));
+    }
+    assert!(splits.get() > 0, "no cut came between the ranks' results");
+    lost.get()
+}
+
+#[test]
+fn an_outage_inside_an_agree_loses_no_rank_that_repeats_it() {
+    assert_eq!(ranks_lost_to_an_agree_that_is_cut(true), 0);
+}
+
+/// A known issue: see journal/bugs/agree-split-by-an-outage.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "healthy ranks have failed")]
+fn nor_one_that_goes_straight_on_to_a_shrink() {
+    let lost = ranks_lost_to_an_agree_that_is_cut(false);
+    assert!(lost == 0, "{lost} healthy ranks have failed");
 }
 
 fn has_no_quorum(result: &Result<Outcome, Error>) -> bool {

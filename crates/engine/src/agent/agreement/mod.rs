@@ -169,6 +169,8 @@ struct Instance {
     /// The agreement needs a vote of the job, and no majority is heard.
     is_in_outage: bool,
     without_quorum_since: Option<Duration>,
+    /// The sum of its earlier spells without a quorum. A network that keeps flapping must not hold its calls for ever.
+    earlier_spells: Duration,
 }
 
 impl Agreements {
@@ -181,8 +183,9 @@ impl Agreements {
 
     /// The agreements whose calls are to fail, though they stay open.
     pub fn without_quorum(&self, clock: Duration) -> Vec<AgreementKey> {
-        let is_stuck =
-            |it: &Instance| it.without_quorum_since.is_some_and(|since| clock >= since + QUORUM_TIMEOUT);
+        let is_stuck = |it: &Instance| {
+            it.without_quorum_since.is_some_and(|since| clock + it.earlier_spells >= since + QUORUM_TIMEOUT)
+        };
         self.instances.iter().filter(|(_, instance)| is_stuck(instance)).map(|(&key, _)| key).collect()
     }
 
@@ -371,6 +374,9 @@ impl Instance {
         }
         let since = self.without_quorum_since.unwrap_or(context.clock);
         self.without_quorum_since = (!entrants.is_empty() && self.lacks_quorum(context)).then_some(since);
+        if self.without_quorum_since.is_none() {
+            self.earlier_spells += context.clock - since;
+        }
         if !entrants.is_empty() && self.is_hopeless(context) {
             context.record(&FailureLog { withdrawn: entrants, ..FailureLog::default() });
         }
