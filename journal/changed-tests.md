@@ -44,7 +44,7 @@ Of the 15 that pass, most guard against a bug that a later fix had made. So the 
 ## Changes since 9c28e122
 
 A model that wrote none of these changes judged them by reading. After that, the refusal of arrays of strings was undone, the Fortran and Python examples got their 300 s back,
-and the case of `mpirun`'s deadlock got its checks of the status and the output back. The other looser rows stand.
+and the case of `mpirun`'s deadlock got its checks of the status and the output back. The first three rows are back as [trials](../tests/trials) that must pass, and `status_rule.rs` names its two machines. The other looser rows stand.
 
 | Test | Change | Verdict |
 |---|---|---|

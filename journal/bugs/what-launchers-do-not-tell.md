@@ -1,6 +1,6 @@
 # What no launcher tells
 
-A model that wrote none of the code found these, in the journal and by testing launchers. No code was tried for them.
+A model that wrote none of the code found these, in the journal and by testing launchers.
 
 ## Open, since no fix is known
 
@@ -8,8 +8,12 @@ A model that wrote none of the code found these, in the journal and by testing l
 Ranks that are alike differ in variables too, such as a GPU's number or a scratch folder, so to compare them all would refuse jobs that run right. Nor can Shoal compare those that the program reads: a spare has read none yet, and a program may read its own scratch folder.
 The program, its libraries, its arguments and its folder are compared. `SHOAL_ROLE` is for the rest.
 
+One more fix was tried, as a wrapper: it put every variable that the executable names into `SHOAL_ROLE`. That refused the test's spare. It also refused that of the same program with `SCRATCH=/tmp/$PMI_RANK`
+for `SHARE`, which recovers with the right sum today (both measured). The two make the same calls and read one variable each, so only the meaning of its value tells them apart. It would miss input files too.
+
 **A `--job` name that is used twice in new containers joins two launches, if their commands are the same** ([test](../../tests/known/reused_job_name_joins_two_launches)).
 A machine's second launch then has exactly what its first would have had, if it had come late. A bound on that lateness would refuse machines that are slow to boot.
+The test's launches differ only in `SHARE` and `TMPDIR`, and the machines of one right job may differ in just that way, as above. Two launches may also differ only in an input file, and then nothing that a launcher sees is different. So no fix is possible but a new `--job`.
 
 **Plain `srun`, Hydra and `mpirun` wait for a frozen rank, though the job has finished without it** ([test](../../tests/known/other_launcher_waits_for_a_frozen_rank)).
 A survivor's only request is an abort, which would also kill ranks that are writing the result after `MPI_Finalize`. A witness could kill one stopped process of its own node, but nothing runs on a frozen node.

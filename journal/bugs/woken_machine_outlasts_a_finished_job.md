@@ -1,6 +1,6 @@
 # A machine that woke after its job had finished ran on for ten minutes
 
-**Found by** a model that wrote none of the code, testing launchers, spares and tools.
+**Found by** a model that wrote none of the code, testing launchers, spares and tools. Another found it as `rank_that_wakes_late_holds_a_finished_job`.
 
 **How it showed.** One machine froze, a spare took its rank, and the job finished. The woken rank took that for an outage, and its launcher waited for it.
 

@@ -81,8 +81,8 @@ int main(int argc, char **argv) {
         recover_by_hand();
     else
         CHECK(MPIX_Run_resilient(pass, argv[1]) == MPI_SUCCESS, "the loop failed");
-    if (strcmp(argv[1], "linger") == 0)
-        sleep(25);
+    if (getenv("LINGER_S"))
+        sleep(atoi(getenv("LINGER_S")));
     puts("finished");
     return MPI_Finalize();
 }

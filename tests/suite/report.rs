@@ -220,3 +220,11 @@ fn a_report_that_cannot_be_written_does_not_fail_the_job() {
     run.assert_passed();
     assert!(run.stderr.contains("cannot write the report to /dev/full"), "{run}");
 }
+
+#[test]
+fn vacancies_take_no_share_of_the_trace() {
+    let job =
+        Program::build("examples/tidal").job("--steps 2000").layout("1x2").env("SHOAL_VACANCIES", "1000");
+    let (run, _) = written(|path| job.options(&format!("--respawn --trace {path}")).run());
+    assert!(run.status.success() && !run.stderr.contains("was cut"), "{run}");
+}

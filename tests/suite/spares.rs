@@ -338,12 +338,12 @@ fn a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status() {
     let script = folder.path().join("script");
     fs::write(&script, lines).unwrap();
     let job = Program::at("/bin/sh").job(&format!(
-        "{} {} linger",
+        "{} {} crash",
         script.display(),
         Program::test("relieved").path().display()
     ));
     let job = job.layout("1x1").options("--spares 1").env("DIR", folder.path().to_str().unwrap());
-    for run in job.run_on_machines(4) {
+    for run in job.env("LINGER_S", "25").run_on_machines(4) {
         assert!(run.status.success(), "{run}");
     }
 }
@@ -371,7 +371,7 @@ fn a_rank_that_dies_of_a_second_request_to_end_is_not_respawned() {
 
 #[test]
 fn a_terminated_job_does_not_get_the_status_of_a_crash_that_it_had_recovered_from() {
-    let job = relieved("linger", "--spares 1").start("going on from");
+    let job = relieved("crash", "--spares 1").env("LINGER_S", "100").start("going on from");
     std::thread::sleep(std::time::Duration::from_secs(2));
     let (status, printed) = job.end_with(Signal::TERM);
     assert_eq!(status.code(), Some(143), "{printed}");
@@ -389,4 +389,33 @@ fn a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none() {
     let job = Program::test("relieved").job("input-before").layout("1x1").options("--spares 1");
     let runs = job.run_on_machines(4);
     assert!(runs[3].status.success() && runs[3].stdout.contains("finished"), "{}", runs[3]);
+}
+
+#[test]
+fn a_respawn_keeps_the_log_that_its_wrapper_would_empty() {
+    for (redirection, kept) in [("> log", "log1.lost-1"), ("| tee log", "log1.lost-1"), (">> log", "log1")] {
+        let (job, folder) = scripted(&format!(
+            r#"cd "$DIR"; sh -c 'echo "${{SHOAL_JOIN:-first}}"; exec "$@"' - "$@" {redirection}$PMI_RANK"#
+        ));
+        let run = job.options("--respawn").run();
+        let log = fs::read_to_string(folder.path().join(kept)).unwrap_or_default();
+        assert!(run.status.success() && log.starts_with("first\n"), "{redirection}: {run}");
+    }
+}
+
+#[test]
+fn a_signal_that_the_ranks_outlive_does_not_fail_a_machine_that_later_loses_them() {
+    let job = Program::test("relieved").job("signal").layout("1x1").options("--spares 1");
+    for run in job.env("SIGNAL", "TERM").env("LINGER_S", "5").run_on_machines(4) {
+        assert!(run.status.success(), "{run}");
+    }
+}
+
+#[test]
+fn sigterm_ends_the_wait_for_new_spares_though_the_ranks_handle_it() {
+    let folder = TempDir::new().unwrap();
+    let job = relieved("crash", &format!("--timeout 100 --join-dir {}", folder.path().display()));
+    let job = job.env("SIGNAL", "TERM").env("SHOAL_OUTAGE_DEADLINE", "10m").start("waiting for more to join");
+    let (status, printed) = job.end_with(Signal::TERM);
+    assert!(!status.success() && printed.contains("0 spares are left"), "{printed}");
 }

@@ -69,6 +69,7 @@ impl Proxies {
                 has_other_machines,
                 may_have_input,
                 first_spare,
+                may_respawn: job.respawns > 0,
                 ranks: ranks.collect(),
                 names,
                 bindings: job.bindings.clone(),

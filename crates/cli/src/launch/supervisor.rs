@@ -84,6 +84,8 @@ pub struct Supervisor<'job> {
     stranded_for: Option<Duration>,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
+    /// Whether such a signal may have ended a rank here, or has found none left. Ranks may also outlive one, and crash later.
+    is_ending_on_request: bool,
     /// When to say that ranks have outlived that signal.
     reminder: Option<Instant>,
     /// When `--timeout` ends the job.
@@ -146,6 +148,7 @@ impl<'job> Supervisor<'job> {
             deserted_for: None,
             stranded_for: None,
             request_to_end: None,
+            is_ending_on_request: false,
             reminder: None,
             time_limit: job.time_limit,
             pace: None,
@@ -216,7 +219,7 @@ impl<'job> Supervisor<'job> {
     fn await_recovery(&mut self, inbox: &Receiver<Event>) {
         while self.has_started
             && self.verdict.is_none()
-            && self.request_to_end.is_none()
+            && !self.is_ending_on_request
             && self.abort.is_none()
             && self.job.time_limit.is_none_or(|time| Instant::now() < time)
             && self.rank_table.needs_word_of_recovery()
@@ -683,6 +686,7 @@ impl<'job> Supervisor<'job> {
         let has_chosen_to_end = ending.status() <= 128 && !self.rank_table.is_victim(rank)
             || matches!(ending, Ending::Unfinalized(ABOVE_ALL_SIGNALS..));
         let has_obeyed = is_as_asked || self.request_to_end.is_some() && has_chosen_to_end;
+        self.is_ending_on_request |= has_obeyed || self.request_to_end.is_some() && ending.status() <= 128;
         if has_obeyed && self.has_started {
             self.expect_no_new_spares();
         }
@@ -746,6 +750,12 @@ impl<'job> Supervisor<'job> {
         }
         self.proxies.order_all(&Order::StopAnnouncing);
         self.rank_table.ledger.note_request_to_end();
+        self.is_ending_on_request |= self.pace.is_some();
+        // Ranks that wait for spares run no step, in which they would act on the signal. The other requests may be mere warnings.
+        let may_lack_spares = self.respawns_left == 0 || self.rank_table.count(State::Ended) > 0;
+        if [SIGINT, SIGTERM].contains(&signal) && self.has_started && may_lack_spares {
+            self.expect_no_new_spares();
+        }
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);
         self.deserted_for = None;

@@ -29,6 +29,7 @@ pub struct Assignment {
     pub may_have_input: bool,
     /// The first rank that starts as such a spare.
     pub first_spare: Rank,
+    pub may_respawn: bool,
     /// The ranks to start.
     pub ranks: Vec<(Rank, Node)>,
     /// The names of their nodes.

@@ -3,6 +3,7 @@
 //! The process that the proxy starts may be a wrapper, such as a script or `timeout`. The rank is then also
 //! the process that calls `MPI_Init`. It is stopped if either is, and has ended once both have.
 
+use std::collections::HashSet;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -18,6 +19,7 @@ use shoal_pmi::pmi1::StatusChannel;
 
 use super::Source;
 use super::lines::Lines;
+use super::logs::Log;
 use super::session::Session;
 use crate::launch::Program;
 use crate::launch::family::Process;
@@ -40,6 +42,8 @@ pub struct ChildRank {
     pub is_child_stopped: bool,
     pub is_reported_stopped: bool,
     pub session: Session,
+    /// Known only if it may be respawned.
+    pub logs: HashSet<Log>,
     /// Indexed by [`Stream`].
     pub lines: [Lines; 2],
 }
@@ -99,6 +103,7 @@ impl ChildRank {
             is_child_stopped: false,
             is_reported_stopped: false,
             session,
+            logs: HashSet::new(),
             lines,
         })
     }
@@ -122,6 +127,12 @@ impl ChildRank {
         // A rank whose end has been reported cannot come back.
         let is_there = self.pid.is_some() || self.ending.is_some();
         self.wrapped = (is_there && self.pid != Some(pid)).then(|| Process::find(pid)).flatten();
+    }
+
+    pub fn find_logs(&mut self) {
+        if let Some(outermost) = self.pid {
+            self.logs = Log::find(outermost, self.session.wrapped().unwrap_or(outermost));
+        }
     }
 
     pub fn look_at_wrapped(&mut self) {

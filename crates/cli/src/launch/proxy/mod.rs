@@ -2,6 +2,7 @@
 
 mod child;
 pub mod lines;
+mod logs;
 mod sentinel;
 pub mod session;
 mod standby;
@@ -388,11 +389,31 @@ impl Proxy {
 
     /// The job may well go on without the new process.
     fn respawn(&mut self, rank: Rank) {
-        if let Err(error) = self.start_again(self.index_of(rank), true) {
-            self.report(Report::Warning(format!("rank {rank} is not respawned: {}", self.explain(&error))));
+        let index = self.index_of(rank);
+        if let Err(why) = self
+            .save_logs(index)
+            .and_then(|()| self.start_again(index, true).map_err(|error| self.explain(&error)))
+        {
+            self.report(Report::Warning(format!("rank {rank} is not respawned: {why}")));
             self.report(Report::Said(rank, Statement::Withdrew));
             self.report(Report::Ended(rank, Ending::Exited(0)));
         }
+    }
+
+    fn save_logs(&self, index: usize) -> Result<(), String> {
+        for log in &self.child_ranks[index].logs {
+            let path = log.path.display();
+            if let Some(aside) = log
+                .move_aside()
+                .map_err(|error| format!("that would empty {path}, which cannot be renamed: {error}"))?
+            {
+                self.report(Report::Warning(format!(
+                    "a respawn would empty {path}, so that is now {}",
+                    aside.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn start_again(&mut self, index: usize, is_respawned: bool) -> io::Result<()> {
@@ -481,7 +502,12 @@ impl Proxy {
                     }
                 }
                 Request::Barrier => self.enter_barrier(child),
-                Request::Note(statement) => self.report(Report::Said(rank, statement)),
+                Request::Note(statement) => {
+                    if self.assignment.may_respawn && matches!(statement, Statement::Joined(_)) {
+                        self.child_ranks[child].find_logs();
+                    }
+                    self.report(Report::Said(rank, statement));
+                }
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));
                 }

@@ -44,7 +44,7 @@ pub struct Profile {
 impl Profile {
     pub fn new(engine: &mut RealEngine, has_timeline: bool) -> Self {
         engine.observe();
-        let (rank, size) = (engine.config().me, engine.config().nodes.len());
+        let (rank, size) = (engine.config().me, engine.config().nodes.len() - engine.config().spares);
         let (node, [sent_bytes, received_bytes]) =
             (engine.config().nodes.at(rank), engine.fabric().recorder().traffic_bytes());
         let wall_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
