@@ -11,13 +11,13 @@ subroutine trade(u)
 #endif
     call MPI_Bcast(halo, 10, 0, 0, 0, ierror)
     !$omp critical
-    inner: block
+    block
       real :: edge(10)
       call MPI_Bcast(edge, 10, 0, 0, 0, ierror)
       associate (x => halo(2:3))
         call MPI_Bcast(x, 2, 0, 0, 0, ierror)
       end associate
-    end block inner
+    end block
     !$omp end critical
     !$omp barrier
     !$omp do

@@ -11,7 +11,7 @@ def model() -> None:
     field = np.zeros((3, 4))
     if "received" in sys.argv:
         field = pickle.loads(pickle.dumps(field, protocol=5))
-    shoal_checkpoint.protect(field=field[1:])
+    shoal_checkpoint.protect(field=field[1:], nothing=np.empty(0), no_part=np.zeros(3)[:0])
     shoal_checkpoint.commit()
     if sys.argv[1] == "rebound":
         field = field + 1

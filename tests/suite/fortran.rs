@@ -419,6 +419,38 @@ fn mpif_h_does_not_compile_with_kinds_that_its_procedures_cannot_take() {
 }
 
 #[test]
+fn with_wide_integers_mpifort_lets_a_file_start_and_end_mpi_and_no_more() {
+    assert_eq!(built_by_shell("wide.F90", MPIFORT, "-fdefault-integer-8")("").stdout, "T\nT\n");
+    for more in ["-DCALLS", "-DHANDS_ON"] {
+        assert!(
+            compile("wide.F90", "-fdefault-integer-8", more).is_err_and(|it| it.contains("mpif.h:3:")),
+            "{more}"
+        );
+    }
+}
+
+#[test]
+fn a_link_may_name_the_library_twice() {
+    built_by_shell("check.f90 free.f90", &format!("{MPIFORT} -lmpi_fortran"), "-std=f2008")("")
+        .assert_passed();
+}
+
+#[test]
+fn a_program_links_without_mpi_if_only_its_library_uses_that() {
+    let compile = format!(
+        "{MPIFORT} -o liblayer.so; echo 'use private_layer; call greet; end' > main.f90; gfortran main.f90 \"$PWD/liblayer.so\""
+    );
+    assert_eq!(built_by_shell("private_layer.f90", &compile, "-shared -fPIC")("").stdout, "hello\nhello\n");
+}
+
+#[test]
+fn the_buffers_of_a_block_that_is_a_directives_body_are_known() {
+    let with = |choice| compile("regions.F90", "-w -fopenmp", choice);
+    assert_eq!(with("-UPICKS"), Ok(()));
+    assert!(with("-DPICKS").is_err_and(|it| it.contains("a vector subscript")));
+}
+
+#[test]
 fn the_bindings_mix_across_a_shared_library_and_a_c_profiler_sees_each_call_once() {
     let library = Program::fortran("libsums.so", "-shared -fPIC tests/fortran/library.f90");
     let others = format!("-Wl,--no-as-needed {} tests/fortran/profiler.c", library.path().display());

@@ -16,6 +16,10 @@ static void unpack(void *array, void *copy) { mpi_shoal_unpack(array, copy); }
 __attribute__((weak, visibility("protected"), alias("pack"))) void *_gfortran_internal_pack(void *);
 __attribute__((weak, visibility("protected"), alias("unpack"))) void _gfortran_internal_unpack(void *, void *);
 
+/* If this file is linked twice, these too are the first copy's. */
+__attribute__((weak, visibility("hidden"), alias("pack"))) void *shoal_own_pack(void *);
+__attribute__((weak, visibility("hidden"), alias("unpack"))) void shoal_own_unpack(void *, void *);
+
 /* The plain mpif.h has this block, as does a file in which the plug-in has seen MPI_Sizeof without an interface. See src/intrinsic.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
 
@@ -52,8 +56,8 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_operands(16);
 
     /* Otherwise the compiler takes an alias for its target. */
-    void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack};
-    if (linked[0] != pack || linked[1] != unpack)
+    void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack, shoal_own_pack, shoal_own_unpack};
+    if (linked[0] != linked[2] || linked[1] != linked[3])
         mpi_shoal_note_unseen_packing();
 }
 

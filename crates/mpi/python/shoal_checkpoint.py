@@ -70,9 +70,11 @@ def _is_numpy(array: Any) -> bool:
 
 
 def _owner(array: Any, view: MPI.buffer) -> Any:
+    if not view.nbytes:
+        return view
     while isinstance(array, memoryview) or (_is_numpy(array) and not array.flags.owndata):
         array = array.obj if isinstance(array, memoryview) else array.base
-    if isinstance(array, (bytearray, ArrayType)) and view.nbytes:
+    if isinstance(array, (bytearray, ArrayType)):
         return memoryview(array)
     return array if _is_numpy(array) else view
 

@@ -1,5 +1,6 @@
 //! Writes `mpif.h`, in two forms. The plain one has no interfaces, and suits any compiler and any `-std`.
 //! The plug-in picks the one with interfaces if it can, so that buffers come with descriptors.
+//! A third, [for wide integers](wide_mpif_h), can only start and end MPI.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
 //! No variable can be named after an intrinsic that the header calls, so it avoids `kind`, `min` and `abs` for rarer ones.
@@ -51,6 +52,31 @@ pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
     } else {
         statements.extend(BARE_SIZEOF.map(String::from));
     }
+    text(&statements)
+}
+
+/// For a program with default integers of 8 bytes that leaves the rest of MPI to a library, as one on Global Arrays does.
+/// The plug-in sees to it that such a file makes no other call.
+pub fn wide_mpif_h(table: &Table) -> String {
+    let mut statements = vec![REQUIREMENTS[1].to_owned()];
+    let all = [
+        common(table, false, PROMOTIONS_WITHOUT_DESCRIPTORS),
+        particular(table, Binding::Mpi, PROMOTIONS_WITHOUT_DESCRIPTORS),
+    ];
+    // The common blocks would have other sizes.
+    statements
+        .extend(all.concat().into_iter().filter(|it| it.contains("parameter") || it.contains("MPI_SHOAL_")));
+    statements.extend(MPIF_FUNCTIONS.map(String::from));
+    for (name, arguments) in [("MPI_Init", "a"), ("MPI_Init_thread", "a,b,c"), ("MPI_Finalize", "a")] {
+        let lines = format!(
+            "interface {name}\nsubroutine {name}_i8({arguments})\ninteger(kind=8) {arguments}\nend subroutine\nend interface"
+        );
+        statements.extend(lines.lines().map(String::from));
+    }
+    text(&statements)
+}
+
+fn text(statements: &[String]) -> String {
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();
     assert_eq!(lines.lines().find(|line| line.len() > LAST_COLUMN), None, "a line of mpif.h is too long");

@@ -21,6 +21,7 @@ fn main() -> io::Result<()> {
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
     fs::write(out.join("mpif.h"), header::mpif_h(&table, false))?;
     fs::write(out.join("buffers.h"), header::mpif_h(&table, true))?;
+    fs::write(out.join("wide.h"), header::wide_mpif_h(&table))?;
     fs::write(out.join("mpi.f90"), module::modules(&table))?;
     fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
     fs::write(out.join("entry.rs"), glue::entry_points(&table))

@@ -33,6 +33,7 @@ mod sentinel;
 mod staging;
 mod text;
 mod unlinked;
+mod wide;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};

@@ -1,7 +1,7 @@
 //! The constants that Fortran cannot give as values, such as `MPI_IN_PLACE`, and are known by their addresses.
 //!
-//! Each is a common block, which this library defines with a value. For that reason the usual linker gives a shared library
-//! that mentions one no copy of its own. Other linkers do, so this library also puts itself in the global scope, which
+//! Each is a common block. gfortran hands those on to whoever uses a module that uses MPI's, and such a program would not link
+//! without this library if that gave them values. So anything may have a copy, and this library puts itself in the global scope, which
 //! libraries that are loaded later search first. That leaves two addresses: this library's own block, and the copy
 //! of the program or library that was loaded with it.
 //!
@@ -100,7 +100,7 @@ macro_rules! common_blocks {
     };
     ($name:ident, $bytes:literal) => {
         std::arch::global_asm!(
-            ".pushsection .data",
+            ".pushsection .bss",
             ".balign 64",
             concat!(".globl ", stringify!($name), ", own_", stringify!($name)),
             concat!(".hidden own_", stringify!($name)),

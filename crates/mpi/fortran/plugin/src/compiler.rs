@@ -21,10 +21,15 @@ pub enum Descriptors {
     C,
     /// Addresses, as in other MPIs, for what gfortran cannot describe at all. `mpi_f08` has no such form.
     None,
+    /// No buffers at all: the `mpif.h` for wide integers, which can only start and end MPI.
+    Wide,
 }
 
 /// The options that are removed or looked at, and whose value is the next argument.
 const WITH_VALUE: [&str; 8] = ["-o", "-J", "-I", "-MD", "-MMD", "-MF", "-MT", "-MQ"];
+
+/// The options that a run leaves out if it is only to be read.
+const OUTPUTS: [&str; 3] = ["-o", "-fdump-", "-fc-prototypes"];
 
 /// For a file in which a call without an interface keeps an address. The library sees gfortran pack a section only if that is
 /// not done inline. And the optimiser would assume that no later call can reach the buffer.
@@ -81,7 +86,11 @@ impl Compiler {
     fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
         // The interfaces of mpif.h are Fortran 2018.
         let is_old = matches!(self.last("-std="), Some("f95" | "f2003" | "f2008"));
-        let header = if is_old || descriptors == Descriptors::None { "plain" } else { "buffers" };
+        let header = match descriptors {
+            Descriptors::Wide => "wide",
+            Descriptors::Native | Descriptors::C if !is_old => "buffers",
+            _ => "plain",
+        };
         let kinds = match (self.last("-freal-4-real-"), self.last("-fdefault-real-")) {
             (None, None) => "default",
             (None, Some("8")) => "default-real-8",
@@ -99,7 +108,7 @@ impl Compiler {
             command.arg("-I").arg(self.source().with_file_name("."));
         }
         let modules = match descriptors {
-            Descriptors::Native => kinds.to_owned(),
+            Descriptors::Native | Descriptors::Wide => kinds.to_owned(),
             Descriptors::C => format!("{kinds}-c"),
             Descriptors::None => format!("{kinds}-a"),
         };
@@ -175,13 +184,24 @@ impl Compiler {
         }
     }
 
+    /// Whether it compiles with the `mpif.h` for wide integers, calls nothing that this lacks, and hands it on in no module.
+    pub fn only_starts_mpi(&self) -> io::Result<bool> {
+        if self.last("-fdefault-integer-8").or(self.last("-finteger-4-integer-8")).is_none() {
+            return Ok(false);
+        }
+        let mut translate = self.aside(self.source(), Descriptors::Wide, &OUTPUTS)?;
+        let code = output(translate.arg(code::OPTION))?.map(Code);
+        let mut written = fs::read_dir(self.scratch.path())?.flatten();
+        Ok(code.is_some_and(|it| it.only_starts_mpi())
+            && !written.any(|it| it.file_name().as_bytes().ends_with(b"mod")))
+    }
+
     /// The file's MPI calls with buffers. None if it does not compile.
     pub fn calls(&mut self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
         if self.last("-E").or(self.last("--help")).or(self.last("--version")).is_some() {
             return Ok(Some(Vec::new()));
         }
-        let left_out = ["-o", "-fdump-", "-fc-prototypes"];
-        let mut translate = self.translation(descriptors, &left_out)?;
+        let mut translate = self.translation(descriptors, &OUTPUTS)?;
         let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
         self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
         let procedures = || code.callees().filter_map(Procedure::named);
@@ -192,8 +212,8 @@ impl Compiler {
         let dump = |source, left_out| {
             output(self.aside(source, descriptors, left_out)?.arg("-fdump-fortran-original"))
         };
-        let preprocessed = [&left_out[..], &["-cpp"]].concat();
-        let parse_tree = match dump(self.source(), &left_out)? {
+        let preprocessed = [&OUTPUTS[..], &["-cpp"]].concat();
+        let parse_tree = match dump(self.source(), &OUTPUTS)? {
             None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
             whole => whole,
         };

@@ -73,6 +73,10 @@ fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Opt
         return Ok((Descriptors::Native, native));
     }
     if native.is_none() {
+        if compiler.only_starts_mpi()? {
+            compiler.of_modules = Descriptors::Wide;
+            return Ok((Descriptors::Wide, Some(Vec::new())));
+        }
         compiler.of_modules = Descriptors::None;
     }
     match compiler.calls(Descriptors::None)?.filter(are_right) {

@@ -47,6 +47,10 @@ pub struct Scope {
     pub symbols: HashMap<String, Declaration>,
     /// By associate name. The tree gives none for a `select type` or `select rank`.
     pub selectors: HashMap<String, Option<Buffer>>,
+    /// The directive that a block follows, until a call is seen inside. gfortran 12 prints such a block's statements after its end.
+    pub directive: Option<String>,
+    /// Whether that end has been read, so that it lasts until the directive's.
+    pub has_ended: bool,
 }
 
 /// Those round a statement, the innermost last.

@@ -47,6 +47,8 @@ struct Reader<'a> {
     scopes: Scopes,
     /// The one that is being declared.
     symbol: String,
+    /// The last line, if that was an OpenMP directive.
+    directive: Option<String>,
     calls: Vec<Call>,
     seen: HashSet<&'static str>,
     may_point_to_parts: bool,
@@ -55,7 +57,7 @@ struct Reader<'a> {
 /// The calls, and the names of MPI's that are called. A program may have given such a name to a procedure of its own.
 pub fn read(tree: &str, unset_arrays: HashSet<&str>) -> (Vec<Call>, HashSet<&'static str>) {
     let mut reader = Reader { unset_arrays, ..Reader::default() };
-    for line in tree.lines() {
+    for line in tree.lines().filter(|line| !line.trim().is_empty()) {
         reader.read(line);
     }
     for call in &mut reader.calls {
@@ -69,7 +71,14 @@ impl Reader<'_> {
         let line = whole.trim_start_matches(|letter: char| letter == ' ' || letter.is_ascii_digit());
         let indent = whole.len() - line.len();
         let starts = |words: &[&str]| words.iter().any(|word| line.starts_with(word));
-        if let Some(name) = line.strip_prefix("procedure name = ") {
+        let directive = std::mem::replace(&mut self.directive, line.strip_prefix("!$OMP ").map(String::from));
+        if let Some(name) = line.strip_prefix("!$OMP END ") {
+            let name = name.split(" (").next().unwrap_or(name).trim_end().trim_end_matches(" NOWAIT");
+            self.scopes
+                .0
+                .pop_if(|it| it.has_ended && it.directive.as_ref().is_some_and(|it| it.starts_with(name)));
+            self.directive = None;
+        } else if let Some(name) = line.strip_prefix("procedure name = ") {
             self.leave_units(indent);
             self.scopes.0.push(Scope { unit: Some((name.trim().to_owned(), indent)), ..Scope::default() });
         } else if starts(&["symtree: ", "code:"]) {
@@ -84,14 +93,15 @@ impl Reader<'_> {
                 self.declare(first, rest);
             }
         } else if starts(&["ASSOCIATE ", "BLOCK ", "SELECT TYPE  "]) || line == "SELECT TYPE " {
+            let directive = directive.filter(|_| starts(&["BLOCK "]));
             // Later versions of gfortran give that name to the construct round a `select type`.
             let line = syntax::simplify(line);
             let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
             let selectors =
                 named.map(|(name, text)| (name.to_owned(), Buffer::read(text, &self.scopes))).collect();
-            self.scopes.0.push(Scope { selectors, ..Scope::default() });
+            self.scopes.0.push(Scope { selectors, directive, ..Scope::default() });
         } else if starts(&["END ASSOCIATE", "END BLOCK", "END SELECT TYPE"]) {
-            self.scopes.0.pop_if(|scope| scope.unit.is_none());
+            self.leave_construct();
         } else if let Some(selector) = line.strip_prefix("SELECT RANK ") {
             let selector = Buffer::read(syntax::simplify(selector).trim(), &self.scopes);
             if let Some(scope) = self.scopes.0.last_mut() {
@@ -102,6 +112,14 @@ impl Reader<'_> {
             self.may_point_to_parts |= target.is_none_or(|it| it.is_parts);
         } else if let Some((name, arguments)) = called(line) {
             self.call(name, arguments);
+        }
+    }
+
+    fn leave_construct(&mut self) {
+        while self.scopes.0.pop_if(|scope| scope.has_ended).is_some() {}
+        match self.scopes.0.last_mut() {
+            Some(scope) if scope.directive.is_some() => scope.has_ended = true,
+            _ => _ = self.scopes.0.pop_if(|scope| scope.unit.is_none()),
         }
     }
 
@@ -121,6 +139,9 @@ impl Reader<'_> {
     fn call(&mut self, name: &str, arguments: &str) {
         let Some(procedure) = Procedure::named(name) else { return };
         self.seen.insert(procedure.specific_name);
+        for scope in self.scopes.0.iter_mut().filter(|it| !it.has_ended) {
+            scope.directive = None;
+        }
         let declared = self.scopes.any(name);
         let is_own = ["INTERNAL-PROC", "BIND(C)"].iter().any(|it| declared.is_surely(it))
             || declared.is_surely("MODULE-PROC") && !declared.has("EXTERNAL");

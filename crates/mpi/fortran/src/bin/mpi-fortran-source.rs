@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-const FILES: [(&str, &str); 3] = [
+const FILES: [(&str, &str); 4] = [
     ("mpif.h", include_str!(concat!(env!("OUT_DIR"), "/mpif.h"))),
     ("buffers.h", include_str!(concat!(env!("OUT_DIR"), "/buffers.h"))),
+    ("wide.h", include_str!(concat!(env!("OUT_DIR"), "/wide.h"))),
     ("mpi.f90", include_str!(concat!(env!("OUT_DIR"), "/mpi.f90"))),
 ];
 
