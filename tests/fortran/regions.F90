@@ -37,6 +37,10 @@ subroutine trade(u)
     !$omp task
     block
       real :: halo(2)
+      !$omp task
+      halo = 0
+      !$omp end task
+      !$omp taskwait
       call MPI_Bcast(halo, 2, 0, 0, 0, ierror)
     end block
     !$omp end task

@@ -47,8 +47,8 @@ pub struct Scope {
     pub symbols: HashMap<String, Declaration>,
     /// By associate name. The tree gives none for a `select type` or `select rank`.
     pub selectors: HashMap<String, Option<Buffer>>,
-    /// The directive that a block follows, until a call is seen inside. gfortran 12 prints such a block's statements after its end.
-    pub directive: Option<String>,
+    /// The depth of the directive that a block follows, until a call is seen inside. gfortran 12 prints such a block's statements after its end.
+    pub directive: Option<usize>,
     /// Whether that end has been read, so that it lasts until the directive's.
     pub has_ended: bool,
 }

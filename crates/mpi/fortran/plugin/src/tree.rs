@@ -47,8 +47,9 @@ struct Reader<'a> {
     scopes: Scopes,
     /// The one that is being declared.
     symbol: String,
-    /// The last line, if that was an OpenMP directive.
-    directive: Option<String>,
+    /// The first words of OpenMP's directives that have not ended. Some never do.
+    directives: Vec<String>,
+    follows_directive: bool,
     calls: Vec<Call>,
     seen: HashSet<&'static str>,
     may_point_to_parts: bool,
@@ -71,13 +72,12 @@ impl Reader<'_> {
         let line = whole.trim_start_matches(|letter: char| letter == ' ' || letter.is_ascii_digit());
         let indent = whole.len() - line.len();
         let starts = |words: &[&str]| words.iter().any(|word| line.starts_with(word));
-        let directive = std::mem::replace(&mut self.directive, line.strip_prefix("!$OMP ").map(String::from));
+        let follows_directive = std::mem::take(&mut self.follows_directive);
         if let Some(name) = line.strip_prefix("!$OMP END ") {
-            let name = name.split(" (").next().unwrap_or(name).trim_end().trim_end_matches(" NOWAIT");
-            self.scopes
-                .0
-                .pop_if(|it| it.has_ended && it.directive.as_ref().is_some_and(|it| it.starts_with(name)));
-            self.directive = None;
+            self.leave_directive(syntax::name(name).0);
+        } else if let Some(name) = line.strip_prefix("!$OMP ") {
+            self.directives.push(syntax::name(name).0.to_owned());
+            self.follows_directive = true;
         } else if let Some(name) = line.strip_prefix("procedure name = ") {
             self.leave_units(indent);
             self.scopes.0.push(Scope { unit: Some((name.trim().to_owned(), indent)), ..Scope::default() });
@@ -93,7 +93,7 @@ impl Reader<'_> {
                 self.declare(first, rest);
             }
         } else if starts(&["ASSOCIATE ", "BLOCK ", "SELECT TYPE  "]) || line == "SELECT TYPE " {
-            let directive = directive.filter(|_| starts(&["BLOCK "]));
+            let directive = (follows_directive && starts(&["BLOCK "])).then(|| self.directives.len() - 1);
             // Later versions of gfortran give that name to the construct round a `select type`.
             let line = syntax::simplify(line);
             let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
@@ -112,6 +112,13 @@ impl Reader<'_> {
             self.may_point_to_parts |= target.is_none_or(|it| it.is_parts);
         } else if let Some((name, arguments)) = called(line) {
             self.call(name, arguments);
+        }
+    }
+
+    fn leave_directive(&mut self, name: &str) {
+        if let Some(place) = self.directives.iter().rposition(|it| it == name) {
+            self.directives.truncate(place);
+            while self.scopes.0.pop_if(|it| it.has_ended && it.directive >= Some(place)).is_some() {}
         }
     }
 
