@@ -419,9 +419,12 @@ fn mpif_h_does_not_compile_with_kinds_that_its_procedures_cannot_take() {
 }
 
 #[test]
-fn with_wide_integers_mpifort_lets_a_file_start_and_end_mpi_and_no_more() {
-    assert_eq!(built_by_shell("wide.F90", MPIFORT, "-fdefault-integer-8")("").stdout, "T\nT\n");
-    for more in ["-DCALLS", "-DHANDS_ON"] {
+fn with_wide_integers_mpif_h_has_the_calls_whose_integers_are_scalars() {
+    let run = built_by_shell("wide.F90", MPIFORT, "-fdefault-integer-8");
+    assert_eq!(run("").stdout, "T\nT\n");
+    assert_refused(&run("halves"), OTHER_SIZE);
+    assert_refused(&run("large"), "does not fit");
+    for more in ["-DCALLS", "-DIN_PLACE", "-DHANDS_ON"] {
         assert!(
             compile("wide.F90", "-fdefault-integer-8", more).is_err_and(|it| it.contains("mpif.h:3:")),
             "{more}"

@@ -80,9 +80,8 @@ build_open_coarrays() { build_by_cmake; }
 check_open_coarrays() { check_by_ctest; }
 
 # Global Arrays is given plain compilers, and the flags that CMake finds.
-# With its default of wide integers, its tests would give MPI an ierror of 8 bytes.
 # Its test of mirrored arrays indexes beyond its array on nodes of 1 and 3 ranks, so it runs on one.
-build_ga() { build_by_cmake -DMPIEXEC_EXECUTABLE="$(command -v mpiexec)" -DENABLE_I8=OFF -DMPIEXEC_MAX_NUMPROCS=4; }
+build_ga() { build_by_cmake -DMPIEXEC_EXECUTABLE="$(command -v mpiexec)" -DMPIEXEC_MAX_NUMPROCS=4; }
 check_ga() { check_by_ctest; }
 
 # Its estimates of condition read a real that they have not set, and a test or two then fail under any MPI.

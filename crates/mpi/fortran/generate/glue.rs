@@ -3,8 +3,8 @@
 
 use crate::constants::{PROMOTED, TOO_WIDE};
 use crate::procedure::{Binding, Procedure, all, is_handle, own_function, procedures};
-use crate::reach;
 use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+use crate::{reach, wide};
 
 /// The C ABI, as this crate sees it.
 pub fn c_declarations(table: &Table) -> String {
@@ -29,7 +29,8 @@ pub fn c_declarations(table: &Table) -> String {
 }
 
 pub fn entry_points(table: &Table) -> String {
-    all(table).map(|procedure| entry_point(table, &procedure) + &c_forms(&procedure)).collect()
+    let usual = all(table).map(|procedure| entry_point(table, &procedure) + &c_forms(&procedure));
+    usual.chain(wide::calls(table).map(|it| wide::entry_point(&it))).collect()
 }
 
 fn c_forms(procedure: &Procedure) -> String {

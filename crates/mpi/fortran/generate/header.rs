@@ -1,6 +1,6 @@
 //! Writes `mpif.h`, in two forms. The plain one has no interfaces, and suits any compiler and any `-std`.
 //! The plug-in picks the one with interfaces if it can, so that buffers come with descriptors.
-//! A third, [for wide integers](wide_mpif_h), can only start and end MPI.
+//! A third, [for wide integers](wide_mpif_h), has only some of the calls.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
 //! No variable can be named after an intrinsic that the header calls, so it avoids `kind`, `min` and `abs` for rarer ones.
@@ -9,6 +9,7 @@ use crate::constants::{PROMOTIONS, PROMOTIONS_WITHOUT_DESCRIPTORS, common, parti
 use crate::module::choice_buffer;
 use crate::procedure::{Binding, Procedure, procedures};
 use crate::table::{Table, prefixed};
+use crate::wide;
 
 const LAST_COLUMN: usize = 72;
 
@@ -55,8 +56,7 @@ pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
     text(&statements)
 }
 
-/// For a program with default integers of 8 bytes that leaves the rest of MPI to a library, as one on Global Arrays does.
-/// The plug-in sees to it that such a file makes no other call.
+/// For default integers of 8 bytes. The plug-in sees to it that such a file makes only [these calls](wide).
 pub fn wide_mpif_h(table: &Table) -> String {
     let mut statements = vec![REQUIREMENTS[1].to_owned()];
     let all = [
@@ -67,12 +67,7 @@ pub fn wide_mpif_h(table: &Table) -> String {
     statements
         .extend(all.concat().into_iter().filter(|it| it.contains("parameter") || it.contains("MPI_SHOAL_")));
     statements.extend(MPIF_FUNCTIONS.map(String::from));
-    for (name, arguments) in [("MPI_Init", "a"), ("MPI_Init_thread", "a,b,c"), ("MPI_Finalize", "a")] {
-        let lines = format!(
-            "interface {name}\nsubroutine {name}_i8({arguments})\ninteger(kind=8) {arguments}\nend subroutine\nend interface"
-        );
-        statements.extend(lines.lines().map(String::from));
-    }
+    statements.extend(wide::calls(table).flat_map(|it| wide::interface(&it)));
     text(&statements)
 }
 

@@ -9,6 +9,7 @@ mod reach;
 #[allow(dead_code, reason = "shared with the C ABI's generator")]
 #[path = "../../generate/table.rs"]
 mod table;
+mod wide;
 
 use std::path::PathBuf;
 use std::{env, fs, io};

@@ -33,7 +33,6 @@ mod sentinel;
 mod staging;
 mod text;
 mod unlinked;
-mod wide;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -91,6 +90,12 @@ fn refuse(cause: &str) -> ! {
     // SAFETY: it takes no pointer.
     unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
     std::process::abort()
+}
+
+/// For an argument under `-fdefault-integer-8`.
+fn narrow(wide: i64) -> c_int {
+    wide.try_into()
+        .unwrap_or_else(|_| refuse(&format!("the argument {wide} does not fit in MPI's integers of 4 bytes")))
 }
 
 /// An array that C is about to see or has just seen. A negative length is C's to refuse.

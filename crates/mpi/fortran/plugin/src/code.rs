@@ -20,13 +20,13 @@ impl Code {
     }
 
     /// Whether it names no procedure of MPI's but those that suit wide integers, not even to pass it on.
-    pub fn only_starts_mpi(&self) -> bool {
+    pub fn suits_wide_integers(&self) -> bool {
         let words = self.0.split(|letter| !syntax::is_in_name(letter));
         let names = words.map(|word| word.split("D.").next().unwrap_or(word));
         let mut calls = names.filter_map(|name| {
             ["mpi_", "pmpi_", "mpix_", "pmpix_"].iter().find_map(|it| name.strip_prefix(it))
         });
-        calls.all(|it| ["init_i8", "init_thread_i8", "finalize_i8", "wtime", "wtick"].contains(&it))
+        calls.all(|it| it.ends_with("_sh8") || ["wtime", "wtick"].contains(&it))
     }
 
     /// The arrays whose descriptor is first set from itself, so that it describes whatever lay on the stack.

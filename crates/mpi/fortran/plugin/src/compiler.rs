@@ -21,7 +21,7 @@ pub enum Descriptors {
     C,
     /// Addresses, as in other MPIs, for what gfortran cannot describe at all. `mpi_f08` has no such form.
     None,
-    /// No buffers at all: the `mpif.h` for wide integers, which can only start and end MPI.
+    /// Native ones, by the `mpif.h` for wide integers, which has only some of the calls.
     Wide,
 }
 
@@ -185,14 +185,14 @@ impl Compiler {
     }
 
     /// Whether it compiles with the `mpif.h` for wide integers, calls nothing that this lacks, and hands it on in no module.
-    pub fn only_starts_mpi(&self) -> io::Result<bool> {
+    pub fn suits_wide_integers(&self) -> io::Result<bool> {
         if self.last("-fdefault-integer-8").or(self.last("-finteger-4-integer-8")).is_none() {
             return Ok(false);
         }
         let mut translate = self.aside(self.source(), Descriptors::Wide, &OUTPUTS)?;
         let code = output(translate.arg(code::OPTION))?.map(Code);
         let mut written = fs::read_dir(self.scratch.path())?.flatten();
-        Ok(code.is_some_and(|it| it.only_starts_mpi())
+        Ok(code.is_some_and(|it| it.suits_wide_integers())
             && !written.any(|it| it.file_name().as_bytes().ends_with(b"mod")))
     }
 

@@ -73,9 +73,9 @@ fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Opt
         return Ok((Descriptors::Native, native));
     }
     if native.is_none() {
-        if compiler.only_starts_mpi()? {
+        if compiler.suits_wide_integers()? {
             compiler.of_modules = Descriptors::Wide;
-            return Ok((Descriptors::Wide, Some(Vec::new())));
+            return Ok((Descriptors::Wide, compiler.calls(Descriptors::Wide)?));
         }
         compiler.of_modules = Descriptors::None;
     }

@@ -19,6 +19,8 @@ static ALL: &[Procedure] = include!(concat!(env!("OUT_DIR"), "/procedures.rs"));
 impl Procedure {
     pub fn named(name: &str) -> Option<&'static Self> {
         let name = Some(name.strip_prefix('p').unwrap_or(name)).filter(|name| name.starts_with("mpi"))?;
+        // The form for wide integers has the same buffers.
+        let name = name.strip_suffix("_sh8").map_or(name.to_owned(), |stem| format!("{stem}_ts"));
         ALL.iter().find(|it| it.specific_name == name)
     }
 }
