@@ -23,7 +23,7 @@ program wide
 #ifdef IN_PLACE
   call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_INTEGER8, MPI_SUM, MPI_COMM_WORLD, errors(1))
 #endif
-  if (MPI_Wtime() < 0) stop 1
+  if (MPI_Wtime() < 0) stop '"mpi_time" is wrong'
   call MPI_Finalize(errors(2))
   print '(l1)', provided == MPI_THREAD_FUNNELED .and. all(errors == 0)
 end program

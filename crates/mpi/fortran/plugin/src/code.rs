@@ -21,7 +21,9 @@ impl Code {
 
     /// Whether it names no procedure of MPI's but those that suit wide integers, not even to pass it on.
     pub fn suits_wide_integers(&self) -> bool {
-        let words = self.0.split(|letter| !syntax::is_in_name(letter));
+        let unescaped = self.0.replace(r"\\", "").replace("\\\"", "");
+        let outside_strings = unescaped.lines().flat_map(|line| line.split('"').step_by(2));
+        let words = outside_strings.flat_map(|text| text.split(|letter| !syntax::is_in_name(letter)));
         let names = words.map(|word| word.split("D.").next().unwrap_or(word));
         let mut calls = names.filter_map(|name| {
             ["mpi_", "pmpi_", "mpix_", "pmpix_"].iter().find_map(|it| name.strip_prefix(it))
