@@ -40,6 +40,7 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
     std::array::from_fn(|me| {
         let control = controls[usize::from(nodes[me])].descriptors();
         let joined = Joined {
+            first_input: None,
             control: ControlFiles::open(control.map(|file| file.try_clone_to_owned().unwrap())).unwrap(),
             may_fetch: single_copy,
             me,
