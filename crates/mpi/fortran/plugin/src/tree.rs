@@ -47,6 +47,9 @@ struct Reader<'a> {
     scopes: Scopes,
     /// The one that is being declared.
     symbol: String,
+    /// The first words of OpenMP's directives that have not ended. Some never do.
+    directives: Vec<String>,
+    follows_directive: bool,
     calls: Vec<Call>,
     seen: HashSet<&'static str>,
     may_point_to_parts: bool,
@@ -55,7 +58,7 @@ struct Reader<'a> {
 /// The calls, and the names of MPI's that are called. A program may have given such a name to a procedure of its own.
 pub fn read(tree: &str, unset_arrays: HashSet<&str>) -> (Vec<Call>, HashSet<&'static str>) {
     let mut reader = Reader { unset_arrays, ..Reader::default() };
-    for line in tree.lines() {
+    for line in tree.lines().filter(|line| !line.trim().is_empty()) {
         reader.read(line);
     }
     for call in &mut reader.calls {
@@ -69,7 +72,13 @@ impl Reader<'_> {
         let line = whole.trim_start_matches(|letter: char| letter == ' ' || letter.is_ascii_digit());
         let indent = whole.len() - line.len();
         let starts = |words: &[&str]| words.iter().any(|word| line.starts_with(word));
-        if let Some(name) = line.strip_prefix("procedure name = ") {
+        let follows_directive = std::mem::take(&mut self.follows_directive);
+        if let Some(name) = line.strip_prefix("!$OMP END ") {
+            self.leave_directive(syntax::name(name).0);
+        } else if let Some(name) = line.strip_prefix("!$OMP ") {
+            self.directives.push(syntax::name(name).0.to_owned());
+            self.follows_directive = true;
+        } else if let Some(name) = line.strip_prefix("procedure name = ") {
             self.leave_units(indent);
             self.scopes.0.push(Scope { unit: Some((name.trim().to_owned(), indent)), ..Scope::default() });
         } else if starts(&["symtree: ", "code:"]) {
@@ -84,14 +93,15 @@ impl Reader<'_> {
                 self.declare(first, rest);
             }
         } else if starts(&["ASSOCIATE ", "BLOCK ", "SELECT TYPE  "]) || line == "SELECT TYPE " {
+            let directive = (follows_directive && starts(&["BLOCK "])).then(|| self.directives.len() - 1);
             // Later versions of gfortran give that name to the construct round a `select type`.
             let line = syntax::simplify(line);
             let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
             let selectors =
                 named.map(|(name, text)| (name.to_owned(), Buffer::read(text, &self.scopes))).collect();
-            self.scopes.0.push(Scope { selectors, ..Scope::default() });
+            self.scopes.0.push(Scope { selectors, directive, ..Scope::default() });
         } else if starts(&["END ASSOCIATE", "END BLOCK", "END SELECT TYPE"]) {
-            self.scopes.0.pop_if(|scope| scope.unit.is_none());
+            self.leave_construct();
         } else if let Some(selector) = line.strip_prefix("SELECT RANK ") {
             let selector = Buffer::read(syntax::simplify(selector).trim(), &self.scopes);
             if let Some(scope) = self.scopes.0.last_mut() {
@@ -102,6 +112,21 @@ impl Reader<'_> {
             self.may_point_to_parts |= target.is_none_or(|it| it.is_parts);
         } else if let Some((name, arguments)) = called(line) {
             self.call(name, arguments);
+        }
+    }
+
+    fn leave_directive(&mut self, name: &str) {
+        if let Some(place) = self.directives.iter().rposition(|it| it == name) {
+            self.directives.truncate(place);
+            while self.scopes.0.pop_if(|it| it.has_ended && it.directive >= Some(place)).is_some() {}
+        }
+    }
+
+    fn leave_construct(&mut self) {
+        while self.scopes.0.pop_if(|scope| scope.has_ended).is_some() {}
+        match self.scopes.0.last_mut() {
+            Some(scope) if scope.directive.is_some() => scope.has_ended = true,
+            _ => _ = self.scopes.0.pop_if(|scope| scope.unit.is_none()),
         }
     }
 
@@ -121,6 +146,9 @@ impl Reader<'_> {
     fn call(&mut self, name: &str, arguments: &str) {
         let Some(procedure) = Procedure::named(name) else { return };
         self.seen.insert(procedure.specific_name);
+        for scope in self.scopes.0.iter_mut().filter(|it| !it.has_ended) {
+            scope.directive = None;
+        }
         let declared = self.scopes.any(name);
         let is_own = ["INTERNAL-PROC", "BIND(C)"].iter().any(|it| declared.is_surely(it))
             || declared.is_surely("MODULE-PROC") && !declared.has("EXTERNAL");
