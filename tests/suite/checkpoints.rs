@@ -262,6 +262,38 @@ fn a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that() {
 }
 
 #[test]
+fn a_running_jobs_folder_is_held_by_another_rank_besides_rank_0() {
+    let holders = r#"$(grep -c ":$(stat -c %i saved/run-*/job) " /proc/locks)"#;
+    let wait = format!("for _ in $(seq 100); do [ {holders} -ge 2 ] && exit; sleep 0.1; done; false");
+    let site = Site::new();
+    assert_finished(
+        &site.job("", &Program::test("rollback"), "plain").layout("4x1").env("IN_BETWEEN", &wait).run(),
+    );
+}
+
+#[test]
+fn a_job_that_resumes_through_a_link_leaves_the_archive_whole() {
+    let site = Site::new();
+    assert_failed(&site.run("STOP=6", "plain"), "MPI_Abort");
+    let links = [
+        "mv saved archive && mkdir saved && ln -s $PWD/archive/run-* saved",
+        "cp -r archive/* saved && rm -r saved/*/*-* && ln -s $PWD/archive/*/*-* saved/run-*",
+        "cp -r archive/* saved",
+    ];
+    for link in links {
+        assert!(
+            std::process::Command::new("sh")
+                .args(["-c", link])
+                .current_dir(site.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        site.assert_resumes("plain", "6");
+    }
+}
+
+#[test]
 fn a_disk_that_comes_back_empty_is_written_again() {
     let site = Site::new();
     let job = site.job("STOP=6", &Program::test("rollback"), "plain").layout("4x1");

@@ -113,7 +113,7 @@ impl Disk {
     pub fn remove_half_written(&self) -> Result {
         for run in self.runs()?.into_iter().filter(|&run| self.probe_hold(run).is_ok()) {
             for label in self.labels(run)? {
-                // A job that is replacing its rank 0 holds no lock.
+                // A job that is replacing ranks may hold no lock.
                 if self.forestall(label)? && self.count(label)? < label.ranks {
                     self.remove(label)?;
                 }
@@ -203,8 +203,15 @@ impl Disk {
     }
 
     /// The mark goes first, so that what a crash leaves of the rest counts as unfinished.
+    /// What a symbolic link leads to is the user's archive, and stays.
     pub fn remove(&self, label: Label) -> Result {
         let folder = self.folder(label);
+        if self.run_folder(label.run).is_symlink() {
+            return Ok(());
+        }
+        if folder.is_symlink() {
+            return fs::remove_file(&folder).map_err(cannot("remove", &folder));
+        }
         let removed = ignoring(io::ErrorKind::NotFound, fs::remove_file(folder.join(CONFIRMED)))
             .and_then(|()| sync(&folder))
             .and_then(|()| fs::remove_dir_all(&folder));

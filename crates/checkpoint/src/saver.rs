@@ -67,7 +67,7 @@ pub struct Saver {
     /// A fault has come since the pending write began.
     was_interrupted: bool,
     tidying: Option<Task>,
-    /// Rank 0's [hold](Disk::hold) on the run.
+    /// The [hold](Disk::hold) on the run. The last rank has one too, for while rank 0 is being replaced.
     hold: Arc<OnceLock<Option<File>>>,
 }
 
@@ -309,10 +309,16 @@ impl Saver {
 
     /// Has rank 0 remove what is not needed, and make the run's folder again if the disk has come back empty.
     fn start_tidying(&mut self, comm: &Communicator, failed: Option<Label>) {
+        let (run, ledger, hold) = (self.run(), self.ledger, self.hold.clone());
         if comm.rank() > 0 {
+            if comm.rank() == comm.size() - 1 && hold.get().is_none() {
+                self.queue_tidying(move || {
+                    hold.get_or_init(|| run.disk.hold(run.id));
+                    Ok(())
+                });
+            }
             return;
         }
-        let (run, ledger, hold) = (self.run(), self.ledger, self.hold.clone());
         let tidy = move || {
             failed.map_or(Ok(()), |label| run.disk.remove(label))?;
             run.begin(ledger.build)?;
