@@ -1,5 +1,7 @@
 # The record, at commit f18eb03a
 
+A model that wrote none of the code ran and judged this.
+
 2,133 jobs with faults drawn at random, 36.1 million recorded calls and 4,604 faults, and 95 directed checks. All ran the installed programs, unchanged.
 Of the 166 promises, 159 held, 2 broke and 5 were not checked.
 
@@ -8,14 +10,14 @@ Of the 166 promises, 159 held, 2 broke and 5 were not checked.
 | New: on 1 to 3 threads, 256 jobs that go on without revoking (numbered messages of many kinds, locks, epochs, files), and 405 with up to four open agreements and new communicators | 661 | 34,753,895 | 1537 |
 | Racks: the default handler (61), the loop (36), and recovery by hand (48) | 145 | 848,905 | 298 |
 | The resilient loop with 38 kinds of exchange, threads, respawns, joins and the disk, against a replay | 45 | 425,663 | 506 |
-| The shared record, with faults aimed at calls | 30 | 74,120 | 302 |
+| An earlier record, with faults aimed at calls | 30 | 74,120 | 302 |
 | New: short jobs with signals timed into their start, steps, recoveries and end. Their files and status are compared with a run without faults | 1,252 | | 1,961 |
 
 The first four ran on hosts in private network namespaces, with kills, pauses, cuts, outages, resets and reboots. Each process logged its calls, and a checker set the logs beside each other and the faults.
 It allows 10.3 s for an error (10.5 and 11.5 in the third and fourth loads). The new checker caught a forged message, ticket, write and agreement.
 Its other alarms were judged to be stated limits, known issues or the checkers' own mistakes; two launchers that outlasted a cut at the job's end were not traced.
 
-**"Held" covers only what was tried, which is often part of the promise.** A directed check is a script of one or a few jobs, run once. Other testers' finds are not counted here.
+**"Held" covers only what was tried, which is often part of the promise.** A directed check is a script of one or a few jobs, run once. The finds of other trials are not counted here.
 
 | Promise | Verdict | Evidence |
 |---|---|---|
