@@ -5,7 +5,7 @@ and what another such model then did about them. [Older changes](eased-tests.md)
 
 | Test | Verdict | Now |
 |---|---|---|
-| The simulator's `finalizing.rs` and `forgotten.rs` | That a receiver which has given up a peer fails to finalize is meant, and in the changelog. That the sender on a forgotten communicator need not was an easing | The sender's error is demanded again, and [expected to fail](bugs/sender-forgets-a-lost-message.md) |
+| The simulator's `finalizing.rs` and `forgotten.rs` | That a receiver which has given up a peer fails to finalize is meant, and in the changelog. That the sender on a forgotten communicator need not was an easing | The sender's error is demanded again in both, and [mended](bugs/sender-forgets-a-lost-message.md) |
 | The simulator's `recoveries.rs` | The old one was wrong: it demanded [a hidden crash](bugs/living-rank-was-excused.md) | Its program is back, and must get an error that names the rank |
 | The oracle `was_outvoted` | The old one was wrong, since a rack can gain a majority. The excuse was too wide | The majority must be there at the eviction, and the cut too. 600 seeds pass |
 | The oracle `revoked_at` | The old one was wrong: no news leaves a node that dies within 200 us | A new test demands the news after 200 us, and with no delay if the node has a survivor |

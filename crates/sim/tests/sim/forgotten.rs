@@ -229,7 +229,7 @@ fn a_wait_fails_in_time_if_the_forgotten_groups_frames_or_the_answer_are_stuck()
                 }
                 forget(&caller, comms, frees).await;
             }
-            let has_given_up = caller.me() == 2;
+            let has_given_up = caller.me() == 2 || caller.me() == 0 && sends;
             assert_eq!(
                 caller.run(Engine::finalize).await.is_err(),
                 has_given_up,
