@@ -144,8 +144,7 @@ All of the last column were [built with flags by hand](bugs/flags-by-hand.md), b
 
 `make solver-tests` passes as a whole: 40 tests of Global Arrays, 70 of ScaLAPACK and 8 runs of MUMPS. In an earlier run, at low priority on four cores that other work had filled, five of the 40 ran past their limit of 120 s.
 
-- Global Arrays passes 40 of 45 tests, one of them only on a single node. [The other five](../tests/upstream/excused.txt) fail under MPICH 5.0.2 too. With its default of wide integers, `mpif.h` refuses its tests, as in 8e622f71.
-  MPICH needs no `ENABLE_I8=OFF`: it passed 35 of 36 quick tests with that default. It reads and writes half of each integer, and those tests never look at `ierror`.
+- Global Arrays passes 40 of 45 tests, one of them only on a single node. [The other five](../tests/upstream/excused.txt) fail under MPICH 5.0.2 too. It is built with [its default of wide integers](bugs/global-arrays-needs-narrow-integers.md).
 - ScaLAPACK passed 68 of 70. Under MPICH those two passed, and `xdlu` failed in the same way. Both pass once four of its routines get `-finit-real=zero`, so it is now built with that.
 - The four simple examples of MUMPS are right on 2 and 6 ranks.
 
