@@ -2,12 +2,13 @@
 
 mod child;
 pub mod lines;
+mod logs;
 mod sentinel;
 pub mod session;
 mod standby;
 mod wrapped;
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -58,7 +59,8 @@ struct Proxy {
     pipes: OwnedFd,
     /// Output that has been sent since the last request for a receipt.
     unreceipted_bytes: usize,
-    receipts_owed: usize,
+    /// Each with the child rank that waits for it, if one does.
+    receipts_owed: VecDeque<Option<usize>>,
     /// Indexed by the tokens given to either epoll.
     sources: Vec<Source>,
     child_ranks: Vec<ChildRank>,
@@ -137,7 +139,7 @@ impl Proxy {
             epoll,
             pipes,
             unreceipted_bytes: 0,
-            receipts_owed: 0,
+            receipts_owed: VecDeque::new(),
             sources,
             child_ranks,
             server,
@@ -245,7 +247,11 @@ impl Proxy {
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
             Order::Respawn(rank) => self.respawn(rank),
-            Order::Receipt => self.receipts_owed -= 1,
+            Order::Receipt { is_whole } => {
+                if let Some(child) = self.receipts_owed.pop_front().flatten() {
+                    self.child_ranks[child].session.give_receipt(is_whole);
+                }
+            }
             Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
@@ -388,11 +394,31 @@ impl Proxy {
 
     /// The job may well go on without the new process.
     fn respawn(&mut self, rank: Rank) {
-        if let Err(error) = self.start_again(self.index_of(rank), true) {
-            self.report(Report::Warning(format!("rank {rank} is not respawned: {}", self.explain(&error))));
+        let index = self.index_of(rank);
+        if let Err(why) = self
+            .save_logs(index)
+            .and_then(|()| self.start_again(index, true).map_err(|error| self.explain(&error)))
+        {
+            self.report(Report::Warning(format!("rank {rank} is not respawned: {why}")));
             self.report(Report::Said(rank, Statement::Withdrew));
             self.report(Report::Ended(rank, Ending::Exited(0)));
         }
+    }
+
+    fn save_logs(&self, index: usize) -> Result<(), String> {
+        for log in &self.child_ranks[index].logs {
+            let path = log.path.display();
+            if let Some(aside) = log
+                .move_aside()
+                .map_err(|error| format!("that would empty {path}, which cannot be renamed: {error}"))?
+            {
+                self.report(Report::Warning(format!(
+                    "a respawn would empty {path}, so that is now {}",
+                    aside.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn start_again(&mut self, index: usize, is_respawned: bool) -> io::Result<()> {
@@ -480,8 +506,19 @@ impl Proxy {
                         self.poll_within(interval);
                     }
                 }
+                Request::Flush => {
+                    self.forward_pending(child);
+                    let rest = self.child_ranks[child].lines[Stream::Output as usize].take_unfinished();
+                    self.report_output(child, Stream::Output, rest);
+                    self.ask_for_receipt(Some(child));
+                }
                 Request::Barrier => self.enter_barrier(child),
-                Request::Note(statement) => self.report(Report::Said(rank, statement)),
+                Request::Note(statement) => {
+                    if self.assignment.may_respawn && matches!(statement, Statement::Joined(_)) {
+                        self.child_ranks[child].find_logs();
+                    }
+                    self.report(Report::Said(rank, statement));
+                }
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));
                 }
@@ -500,7 +537,7 @@ impl Proxy {
     }
 
     fn is_supervisor_behind(&self) -> bool {
-        self.receipts_owed >= 2
+        self.receipts_owed.len() >= 2
     }
 
     /// Reads some of the pipes that have something. Epoll takes them in turn.
@@ -541,9 +578,14 @@ impl Proxy {
         self.unreceipted_bytes += bytes.len();
         self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
         if self.unreceipted_bytes >= RECEIPT_BYTES {
-            (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
-            self.report(Report::WantsReceipt);
+            self.ask_for_receipt(None);
         }
+    }
+
+    fn ask_for_receipt(&mut self, child: Option<usize>) {
+        self.unreceipted_bytes = 0;
+        self.receipts_owed.push_back(child);
+        self.report(Report::WantsReceipt);
     }
 
     /// If the supervisor has gone, the event loop will find the end of its stream.
