@@ -190,11 +190,9 @@ impl Runtime {
 
     pub fn rewind_input(self) {
         const INPUT_UNIT: c_int = 5;
+        let Some(descriptor_of) = self.descriptor_of else { return };
         // SAFETY: no unit of that number is left over from internal I/O.
-        if self
-            .descriptor_of
-            .is_some_and(|descriptor_of| unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO)
-        {
+        if unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO {
             let _ = execute(self.rewind, INPUT_UNIT, None);
         }
     }
