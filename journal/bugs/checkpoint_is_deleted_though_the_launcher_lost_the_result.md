@@ -11,6 +11,6 @@ Found by a model that wrote none of the code, testing checkpoints.
 **Test.** `the_checkpoint_stays_if_the_launcher_cannot_write_the_result` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
 The first version took an unread reply for a refusal under `shoal srun`, and so kept every job's checkpoint. `a_job_that_succeeds_under_slurm_leaves_no_checkpoint` holds that.
 
-**Cost.** With checkpoints on disk, `MPI_Finalize` waits up to 20 s for a reader that has stalled.
+**Cost.** With checkpoints on disk, `MPI_Finalize` waits for a reader that has stalled.
 
 **Still open.** [Under `srun`](../../tests/known/srun_loses_the_result_and_the_checkpoint) and other launchers, no receipt can come back to a rank.

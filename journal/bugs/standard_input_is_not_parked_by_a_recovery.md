@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Test.** `a_survivor_cannot_read_on_in_its_standard_input` and `after_the_loop_a_stream_is_where_the_passes_have_left_it` in [streams.rs](../../tests/suite/streams.rs).
 
-**Cost.** A model that takes commands from a pipe in its passes fails after a recovery. Of such a pipe, Fortran loses the 80 bytes or fewer that it had read ahead.
+**Cost.** A model that takes commands from a pipe in its passes fails after a recovery.

@@ -9,6 +9,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 enum { STEPS = 6, FATAL_STEP = 5 };
 
@@ -496,7 +497,32 @@ static void unwound(void) {
 /* It prints nothing before its result. See `run_pass`. */
 static void late_result(void) {
     MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
-    fputs("result ", stdout);
+    puts("result");
+}
+
+static void *await_command(void *commands) {
+    flockfile(commands), pthread_barrier_wait(&handover), getc(commands), funlockfile(commands);
+    return NULL;
+}
+
+/* One monitor has gone, and a thread waits for a command from the other. */
+static void monitored(void) {
+    int gone[2], live[2];
+    pthread_t thread;
+    signal(SIGPIPE, SIG_IGN), pthread_barrier_init(&handover, NULL, 2);
+    socketpair(AF_UNIX, SOCK_STREAM, 0, gone), socketpair(AF_UNIX, SOCK_STREAM, 0, live), close(gone[1]);
+    pthread_create(&thread, NULL, await_command, fdopen(live[0], "r")), pthread_barrier_wait(&handover);
+    fputc('x', fdopen(gone[0], "w")), fputc('x', fdopen(live[0], "w"));
+    MPIX_Checkpoint_commit();
+    close(live[1]), pthread_join(thread, NULL);
+}
+
+/* It prints more than a pipe holds, and then the start of a line that `main` ends. */
+static void long_result(void) {
+    for (int line = 0; line < 5000; line++)
+        puts("a long line");
+    MPIX_Checkpoint_commit();
+    fputs("at last, ", stdout);
 }
 
 static int run_pass(void *model) {
@@ -517,7 +543,7 @@ int main(int argc, char **argv) {
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
-        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result),
+        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result), CASE(monitored), CASE(long_result),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

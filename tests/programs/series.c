@@ -9,6 +9,7 @@
  *   pause_and_close  the same, and it asks for error codes and closes its stream at the first
  *   revoke_pause_and_close  the same, and that error is from before the pause
  *   pause_and_flush  it stops likewise, and then computes for a while and flushes, with no call of MPI
+ *   pause_and_flush_at_exit  the same, but after the while it buffers a line in a new stream
  *   pause_and_flush_at_once  the same without the while, which is a known issue
  */
 #include <errno.h>
@@ -61,7 +62,7 @@ static void fall_asleep(const char *fate, FILE *file) {
     if (strstr(fate, "flush")) {
         for (int left_ms = strstr(fate, "at_once") ? 0 : 20000; left_ms > 0 && write(fileno(file), "", 0) == 0; left_ms -= 10)
             usleep(10000);
-        require(fflush(file) == 0);
+        require((strstr(fate, "at_exit") ? fputs("stale\n", fopen("series", "a")) : fflush(file)) != EOF);
     }
 }
 

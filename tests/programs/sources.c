@@ -3,6 +3,7 @@
  *
  *   again   all of them in each pass
  *   cycles  the same, but it rewinds if it finds none
+ *   locks   all of them in each pass, after a rewind, and it then locks its memory
  *   once    one before the loop, one at step 0, and the rest after the loop
  *   closes  one before the loop and one at step 0, and it closes the stream as the last pass ends
  */
@@ -11,6 +12,7 @@
 #include <stdbool.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 
 static const char *habit;
 static int rank, level;
@@ -34,6 +36,8 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("level", &level, 1, MPI_INT);
     if (does("again cycles") && read_sources(5) == 0 && does("cycles"))
         rewind(stdin);
+    if (does("locks"))
+        rewind(stdin), level = read_sources(5), mlockall(MCL_CURRENT);
     if (does("once closes") && step == 0)
         level += read_sources(1);
     while (step++ < 3) {

@@ -1,5 +1,6 @@
 ! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Those from 10 on are opened before the loop.
 ! Units 11 and 12 have stream access, and it says where. Of unit 13 it reads one line, and then another program appends one.
+! With 14, it only reads a line of standard input before the loop, and one after it.
 ! With a second argument, it rewinds first. Rank 1 crashes once.
 program sources
   use mpi_f08
@@ -12,7 +13,10 @@ program sources
   if (unit == 10 .or. unit == 13) open (unit, file='sources', status='old')
   if (unit == 11) open (unit, file='sources', access='stream', form='formatted')
   if (unit == 12) open (unit, file='sources', access='stream', action='read')
+  if (unit == 14) read *, word
   call MPIX_Run_resilient(model)
+  if (unit == 14) read *, word
+  print '(2a)', 'last ', word
   call MPI_Finalize()
 contains
   subroutine model()
@@ -30,6 +34,7 @@ contains
     if (unit == 12) read (digit, *) inflow
     if (unit == 13) read (unit, *, iostat=status) inflow
     if (unit == 13 .and. rank == 0) call execute_command_line('echo 5 >> sources')
+    if (unit == 14) call execute_command_line('touch begun; sleep 1')
     do while (rank == 0 .and. unit < 12)
       read (unit, *, iostat=status) source
       if (status /= 0) exit

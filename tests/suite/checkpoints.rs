@@ -333,3 +333,11 @@ fn the_checkpoint_stays_if_the_launcher_cannot_write_the_result() {
     let job = format!("{} run -n 2 -- {} late_result", shoal.display(), program.path().display());
     site.shell(&format!("! SHOAL_CHECKPOINT_DIR=saved {job} > /dev/full && ls saved/*/*/confirmed"));
 }
+
+#[test]
+fn a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk() {
+    let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
+    let job = format!("{} run -n 2 -- {} long_result", shoal.display(), program.path().display());
+    site.shell(&format!("SHOAL_CHECKPOINT_DIR=saved {job} | (sleep 25; cat) > printed"));
+    site.shell("[ $(grep -c '^at last, rank . of 2 passed' printed) = 2 ] && rmdir saved");
+}

@@ -179,3 +179,25 @@ fn a_unit_with_stream_access_may_be_read_at_its_first_position() {
 fn an_input_that_another_program_appends_to_is_not_taken_for_output() {
     assert_failed(&read_sources(&sources_in_fortran(), "exec $0 13"), "a read has found nothing");
 }
+
+#[test]
+fn locking_memory_is_no_read() {
+    assert_eq!(read_sources(&Program::test("sources"), "exec $0 locks sources").value("level"), "10");
+}
+
+#[test]
+fn a_rank_that_was_left_out_loses_a_file_that_it_has_opened_since() {
+    recovers_with_whole_series(&in_c(), "pause_and_flush_at_exit");
+}
+
+#[test]
+fn a_stream_to_a_monitor_fails_no_commit() {
+    crate::checkpoints::assert_finished(&Site::new().run("", "monitored"));
+}
+
+#[test]
+fn fortran_keeps_what_it_has_read_ahead_of_a_pipe() {
+    let command = "exec $0 14 < <(cat sources; until [ -e begun ]; do sleep 0.01; done)";
+    let run = read_sources(&sources_in_fortran(), command);
+    assert!(run.status.success() && run.stdout.matches("last 2").count() == 3, "{run}");
+}

@@ -11,6 +11,7 @@ use crate::open_files;
 const HAS_IOSTAT: c_int = 1 << 5;
 const HAS_NUMBER: c_int = 1 << 9;
 const HAS_FILE: c_int = 1 << 14;
+const HAS_POSITION: c_int = 1 << 18;
 const OPEN_HAS_FILE: c_int = 1 << 8;
 const OPEN_HAS_NEW_UNIT: c_int = 1 << 23;
 const READ_HAS_FORMAT_AND_ADVANCE: c_int = 3 << 12;
@@ -60,6 +61,9 @@ struct Parameters {
     named_to_position: [usize; 4],
     file: *const u8,
     file_bytes: usize,
+    access_to_blank: [usize; 6],
+    position: *mut u8,
+    position_bytes: usize,
 }
 
 /// `st_parameter_dt`, whose end is the runtime's own scratch space.
@@ -188,11 +192,25 @@ impl Runtime {
         }
     }
 
+    fn has_met_end(self, unit: c_int) -> bool {
+        let (mut iostat, mut position) = (0, [0; 6]);
+        // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
+        unsafe {
+            (self.inquire)(&mut Parameters {
+                common: Common::new(HAS_POSITION, unit, &mut iostat),
+                position: position.as_mut_ptr(),
+                position_bytes: position.len(),
+                ..mem::zeroed()
+            });
+        }
+        position == *b"APPEND"
+    }
+
     pub fn rewind_input(self) {
         const INPUT_UNIT: c_int = 5;
         let Some(descriptor_of) = self.descriptor_of else { return };
         // SAFETY: no unit of that number is left over from internal I/O.
-        if unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO {
+        if unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO && self.has_met_end(INPUT_UNIT) {
             let _ = execute(self.rewind, INPUT_UNIT, None);
         }
     }

@@ -46,7 +46,7 @@ impl Units {
         self.unit_of(file).map_or(Ok(()), |(runtime, unit)| runtime.flush(unit))
     }
 
-    /// Has unit 5 forget what it has buffered, and that it has met the end, if it stands for standard input.
+    /// Has unit 5 forget that it has met the end of standard input, if so. Before that, rewinding would lose what it has buffered.
     pub(crate) fn rewind_input(&self) {
         self.0.iter().for_each(|runtime| runtime.rewind_input());
     }

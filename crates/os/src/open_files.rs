@@ -11,7 +11,7 @@ use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
 use rustix::io::Errno;
 
 use crate::descriptor::above_standard;
-use crate::exit::{descriptors_with_output, with_streams_of};
+use crate::exit::{descriptors_with_output, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
 
 unsafe extern "C" {
@@ -120,7 +120,11 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
     }
     // What is left goes to pipes and the like, for which Fortran keeps nothing back.
     descriptors_with_output().into_iter().try_for_each(|descriptor| {
-        with_streams_of(descriptor, write_out)
+        // A reader that has gone is for the program to judge, as if its own flush had met that.
+        let has_gone =
+            |cause: &io::Error| matches!(cause.raw_os_error(), Some(libc::EPIPE | libc::ECONNRESET));
+        with_unwritten_streams_of(descriptor, write_out)
+            .or_else(|cause| if has_gone(&cause) { Ok(()) } else { Err(cause) })
             .map_err(|cause| cannot_write(format!("descriptor {descriptor}").as_ref(), cause))
     })
 }

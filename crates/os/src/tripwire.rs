@@ -28,8 +28,12 @@ pub(crate) struct ReadArea {
     pub start: usize,
 }
 
-/// The address of the page. That is never unmapped, since the stream may keep a pointer to it.
-pub(crate) struct Tripwire(usize);
+/// Its pages are never unmapped, since the stream may keep a pointer.
+pub(crate) struct Tripwire {
+    page: usize,
+    /// One that only something like `mlockall` touches, after which the other says nothing.
+    decoy: usize,
+}
 
 impl Tripwire {
     /// `None` where it could not work, as for a stream that would put its output in the same place.
@@ -43,7 +47,8 @@ impl Tripwire {
                 return None;
             }
             let access = ProtFlags::READ | ProtFlags::WRITE;
-            let page = mm::mmap_anonymous(ptr::null_mut(), 1, access, MapFlags::SHARED).ok()?;
+            let new_page = || mm::mmap_anonymous(ptr::null_mut(), 1, access, MapFlags::SHARED).ok();
+            let (page, decoy) = (new_page()?, new_page()?.addr());
             // `scanf` skips this, and would stop for ever at most other bytes.
             page.cast::<u8>().write(b'\n');
             mm::madvise(page, 1, Advice::LinuxDontNeed).ok()?;
@@ -53,13 +58,13 @@ impl Tripwire {
             }
             let area = stream.cast::<ReadArea>();
             *area = ReadArea { next: start, end: start + 1, start, ..*area };
-            Some(Self(start))
+            Some(Self { page: start, decoy })
         }
     }
 
     /// Also true if the kernel does not say.
     pub fn is_tripped(&self) -> bool {
-        is_present(self.0) != Some(false)
+        is_present(self.page) != Some(false) && is_present(self.decoy) != Some(true)
     }
 }
 

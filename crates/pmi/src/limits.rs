@@ -22,8 +22,8 @@ pub(crate) const REQUEST_RUNS: usize = 50;
 /// The largest job that the client believes in. Each process keeps a few bytes for every other.
 pub const PROCESSES: usize = 1 << 24;
 
-/// How long a rank that has finalized waits for its output to be written. The reader may have stalled.
-pub const FLUSH: Duration = Duration::from_secs(20);
+/// A rank that has finalized waits for its output to be written for as long as its launcher does, which is in effect for ever.
+pub const FLUSH: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// How long a rank that is leaving waits for a launcher, which may be dead or cut off.
 pub const FAREWELL: Duration = Duration::from_secs(2);

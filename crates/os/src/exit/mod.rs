@@ -54,7 +54,9 @@ pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, may_call, raise_shield};
 pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
-pub(crate) use self::stdio::{descriptors_with_output, ftrylockfile, funlockfile, with_streams_of};
+pub(crate) use self::stdio::{
+    descriptors_with_output, ftrylockfile, funlockfile, with_streams_of, with_unwritten_streams_of,
+};
 pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{
     Destructor, Main, ask_for_warning, at_thread_exit, exit, is_status_known, renew_warning, repeat_warning,

@@ -142,6 +142,23 @@ pub(crate) fn descriptors_with_output() -> Vec<c_int> {
 /// It waits for a stream that another thread is using, and may then lend one twice.
 pub(crate) fn with_streams_of(
     descriptor: c_int,
+    act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
+) -> std::io::Result<()> {
+    lend_streams(descriptor, |_| true, act)
+}
+
+/// The same for those that hold unwritten text. A thread may wait for input in another, and keep that locked.
+pub(crate) fn with_unwritten_streams_of(
+    descriptor: c_int,
+    act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
+) -> std::io::Result<()> {
+    // SAFETY: the list is locked meanwhile, so no stream is freed.
+    lend_streams(descriptor, |stream| unsafe { __fpending(stream) } > 0, act)
+}
+
+fn lend_streams(
+    descriptor: c_int,
+    is_wanted: fn(*mut Stream) -> bool,
     mut act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
     let (mut start, mut reached) = (std::time::Instant::now(), None);
@@ -150,7 +167,7 @@ pub(crate) fn with_streams_of(
         // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
         unsafe {
             _IO_list_lock();
-            for stream in streams().filter(|&it| (*it).descriptor == descriptor) {
+            for stream in streams().filter(|&it| (*it).descriptor == descriptor && is_wanted(it)) {
                 // Its holder may need the list, so this thread must not wait here.
                 if ftrylockfile(stream) != 0 {
                     is_any_busy = true;

@@ -95,11 +95,7 @@ impl<'job> Communicator<'job> {
     }
 
     /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
-    pub fn watching_for_exclusion<T>(
-        &self,
-        work: impl FnOnce() + Send + 'static,
-        body: impl FnOnce() -> T,
-    ) -> T {
+    pub fn watching_for_exclusion<T>(&self, work: impl Fn() + Send + 'static, body: impl FnOnce() -> T) -> T {
         self.job.on_exclusion(Some(Box::new(work)));
         let result = body();
         self.job.on_exclusion(None);

@@ -92,8 +92,9 @@ impl State {
     }
 
     pub(super) fn act_if_excluded(&mut self) {
-        if let Some(work) = self.on_exclusion.take_if(|_| self.engine.is_excluded()) {
+        if let Some(work) = self.on_exclusion.as_ref().filter(|_| self.engine.is_excluded()) {
             work();
+            self.has_acted_on_exclusion = true;
         }
     }
 
@@ -123,9 +124,9 @@ impl State {
 }
 
 impl Runtime {
-    /// Has `work` done once this process knows that it is out of the job, even while the program computes. It replaces the work
+    /// Has `work` done once this process knows that it is out of the job, even while the program computes, and again at each fault. It replaces the work
     /// before, which is first done if it is due. It runs under the engine's lock.
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn FnOnce() + Send>>) {
+    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
         let mut state = self.lock.enter();
         state.act_if_excluded();
         state.on_exclusion = work;

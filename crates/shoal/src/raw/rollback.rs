@@ -44,7 +44,7 @@ impl Job {
         give_up_pass(&self.runtime);
     }
 
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn FnOnce() + Send>>) {
+    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
         self.runtime.on_exclusion(work);
     }
 

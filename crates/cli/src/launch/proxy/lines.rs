@@ -53,11 +53,6 @@ impl Lines {
         })
     }
 
-    /// The start of a line whose end has not come, if there is one.
-    pub fn take_unfinished(&mut self) -> Option<Vec<u8>> {
-        Some(self.unfinished.take()).filter(|start| !start.is_empty())
-    }
-
     /// Stops reading, and returns the start of a line that will never end, which may be empty. None if it had stopped before.
     pub fn close(&mut self) -> Option<Vec<u8>> {
         self.pipe.take().map(|_| self.unfinished.take())

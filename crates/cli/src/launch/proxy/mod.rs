@@ -508,8 +508,6 @@ impl Proxy {
                 }
                 Request::Flush => {
                     self.forward_pending(child);
-                    let rest = self.child_ranks[child].lines[Stream::Output as usize].take_unfinished();
-                    self.report_output(child, Stream::Output, rest);
                     self.ask_for_receipt(Some(child));
                 }
                 Request::Barrier => self.enter_barrier(child),
