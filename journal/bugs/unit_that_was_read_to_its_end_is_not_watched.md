@@ -6,6 +6,8 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cause.** Any writable file whose place was its end counted as output.
 
-**Fix.** Only a file that has changed does, or a C stream that was moved to its end and not read there. A unit that a later pass appends to is refused only if that has left a hole.
+**An attempt that was undone.** Such a file was parked unless it had changed. A tester then showed that a model which reads a history to its end and adds a record got a stray byte in that file
+(`recovery_puts_a_stray_byte_into_a_history`), or was refused (`appending_to_a_rewound_history_fails_after_a_recovery`). Both were right before. Parking it just at its end would be harmless,
+but a read there cannot be told from a rewind and a read of the whole.
 
-**Test.** `a_unit_that_was_read_to_its_end_must_be_rewound` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** [The case](../../tests/known/unit_that_was_read_to_its_end_is_not_watched) is expected to fail. `a_stream_that_was_read_to_its_end_may_be_appended_to` in [streams.rs](../../tests/suite/streams.rs) holds the history.

@@ -242,8 +242,11 @@ static void ordered_access(void) {
 
 /* Only the target protects anything once the window is there. With BARRIER set, this is a valid program. */
 static void lone_restore(void) {
-    static long count;
+    static long count, zero;
     MPI_Win counter;
+    MPI_Comm side;
+    MPI_Request overlapping = MPI_REQUEST_NULL;
+    MPI_Comm_dup(WORLD, &side);
     MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &counter);
     MPI_Win_lock_all(0, counter);
     if (setting("SETS_UP")) {
@@ -251,10 +254,15 @@ static void lone_restore(void) {
             MPI_Put(&(long){0}, 1, MPI_LONG, 2, 0, 1, MPI_LONG, counter), MPI_Win_flush(2, counter);
         MPI_Barrier(WORLD);
     }
+    if (rank == 2 && setting("OVERLAPS"))
+        MPI_Ibarrier(side, &overlapping);
     if (rank == 2)
         MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
     if (setting("BARRIER"))
         MPI_Barrier(WORLD);
+    if (rank != 2 && setting("OVERLAPS"))
+        MPI_Accumulate(&zero, 1, MPI_LONG, 2, 0, 1, MPI_LONG, MPI_SUM, counter), MPI_Ibarrier(side, &overlapping);
+    MPI_Wait(&overlapping, MPI_STATUS_IGNORE);
     while (next_step())
         if (rank == 0)
             MPI_Accumulate(&one, 1, MPI_LONG, 2, 0, 1, MPI_LONG, MPI_SUM, counter);

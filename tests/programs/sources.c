@@ -4,6 +4,7 @@
  *   again   all of them in each pass
  *   cycles  the same, but it rewinds if it finds none
  *   locks   all of them in each pass, after a rewind, and it then locks its memory
+ *   appends all of them at step 0, and it adds one as the last pass ends
  *   once    one before the loop, one at step 0, and the rest after the loop
  *   closes  one before the loop and one at step 0, and it closes the stream as the last pass ends
  */
@@ -38,6 +39,8 @@ static int model(void *unused) {
         rewind(stdin);
     if (does("locks"))
         rewind(stdin), level = read_sources(5), mlockall(MCL_CURRENT);
+    if (does("appends") && step == 0)
+        read_sources(5);
     if (does("once closes") && step == 0)
         level += read_sources(1);
     while (step++ < 3) {
@@ -46,6 +49,8 @@ static int model(void *unused) {
             raise(SIGKILL);
         MPI_Barrier(MPI_COMM_WORLD);
     }
+    if (does("appends"))
+        fputs("5\n", stdin), rewind(stdin), level = read_sources(5);
     if (does("closes"))
         fclose(stdin);
     return MPI_SUCCESS;
@@ -56,7 +61,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     habit = argv[1];
     if (argc > 2)
-        stdin = fopen(argv[2], "r");
+        stdin = fopen(argv[2], does("appends") ? "r+" : "r");
     if (does("once closes"))
         level = read_sources(1);
     MPIX_Run_resilient(model, NULL);

@@ -1,4 +1,4 @@
-! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Those from 10 on are opened before the loop.
+! Rank 0 reads a table of sources to its end in each pass, from the unit that the first argument names. Those from 11 on are opened before the loop.
 ! Units 11 and 12 have stream access, and it says where. Of unit 13 it reads one line, and then another program appends one.
 ! With 14, it only reads a line of standard input before the loop, and one after it.
 ! With a second argument, it rewinds first. Rank 1 crashes once.
@@ -10,8 +10,8 @@ program sources
   call MPI_Init()
   call get_command_argument(1, word)
   read (word, *) unit
-  if (unit == 10 .or. unit == 13) open (unit, file='sources', status='old')
-  if (unit == 11) open (unit, file='sources', access='stream', form='formatted')
+  if (unit == 13) open (unit, file='sources', status='old')
+  if (unit == 11) open (unit, file='sources', access='stream', form='formatted', action='read')
   if (unit == 12) open (unit, file='sources', access='stream', action='read')
   if (unit == 14) read *, word
   call MPIX_Run_resilient(model)

@@ -55,7 +55,7 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 #[test]
 fn such_an_access_is_refused_even_if_its_origin_restores_nothing() {
     assert_failed(&Site::new().run("", "lone_restore"), "put a barrier in between");
-    for habit in ["", "SETS_UP=1"] {
+    for habit in ["", "SETS_UP=1", "OVERLAPS=1"] {
         assert_recovered(&Site::new().run(&format!("BARRIER=1 VICTIMS=2 {habit}"), "lone_restore"));
     }
 }

@@ -125,9 +125,8 @@ fn sources_in_fortran() -> Program {
 const FILE_AND_PIPE: [&str; 2] = ["< sources", "< <(cat sources)"];
 
 #[test]
-fn a_unit_that_was_read_to_its_end_must_be_rewound() {
-    assert_failed(&read_sources(&sources_in_fortran(), "exec $0 10"), "a read has found nothing");
-    assert_eq!(read_sources(&sources_in_fortran(), "exec $0 10 rewinds").value("level"), "300");
+fn a_stream_that_was_read_to_its_end_may_be_appended_to() {
+    assert_eq!(read_sources(&Program::test("sources"), "exec $0 appends sources").value("level"), "15");
 }
 
 #[test]

@@ -44,10 +44,17 @@ impl Entry {
             || matches!(self.name, "MPI_Recv" | "MPI_Irecv" | "MPI_Sendrecv" | "MPI_Sendrecv_replace")
     }
 
-    /// Whether it may show how far another rank has got, other than as a receive or a collective of its whole communicator.
+    /// Whether it may show how far another rank has got, other than as a receive or a blocking collective of its whole communicator.
     #[inline(always)]
     fn may_hear_from_some(&self) -> bool {
-        self.name.starts_with("MPI_File_")
+        // Nonblocking collectives on different communicators may start in any order, so ranks would count them differently.
+        let is_nonblocking = self.name.starts_with("MPI_I")
+            || self.name.starts_with("MPI_Comm_i")
+            || self.name.starts_with("MPIX_Comm_i")
+            || self.name.ends_with("_init");
+        is_nonblocking && self.as_missed().is_some()
+            || self.name.starts_with("MPI_File_")
+            || matches!(self.name, "MPI_Comm_create_from_group" | "MPI_Intercomm_create_from_groups")
             || matches!(self.name, "MPI_Probe" | "MPI_Iprobe" | "MPI_Mprobe" | "MPI_Improbe")
             || matches!(
                 self.name,

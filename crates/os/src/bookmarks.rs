@@ -84,8 +84,8 @@ impl Bookmarks {
         let is_writing = ask_stream(file, |stream| unsafe { __freading(stream) }) == Some(0);
         let is_grown_by_others = !is_writing && offset <= old.bytes && old.bytes < file.bytes;
         let is_written = !is_grown_by_others && (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
-        // A stream that was moved to the end, and not read there, is about to be written.
-        let is_output = is_written || offset == file.bytes && has_met_end(file) == Some(false);
+        // One that stands at its end may be about to be written, and parking would then damage its file.
+        let is_output = is_written || offset == file.bytes;
         let is_parked = self.parked.iter().any(|parked| is_same(&parked.file, file));
         (offset != *start && !is_parked && !(is_output && file.is_writable()))
             .then_some((offset, is_grown_by_others))

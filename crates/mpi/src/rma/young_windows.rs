@@ -1,6 +1,6 @@
 //! Finding a restore that could overwrite the first access to a window, by an origin that protects nothing at that time.
 //!
-//! The collectives of all ranks cut the life of a window into *stages*, which all ranks number alike. A restore and an access
+//! The blocking collectives of all ranks cut the life of a window into *stages*, which all ranks number alike. A restore and an access
 //! in the same stage race, unless one of the two ranks has had some other news.
 
 use std::sync::Mutex;
