@@ -9,6 +9,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 enum { STEPS = 6, FATAL_STEP = 5 };
 
@@ -241,8 +242,11 @@ static void ordered_access(void) {
 
 /* Only the target protects anything once the window is there. With BARRIER set, this is a valid program. */
 static void lone_restore(void) {
-    static long count;
+    static long count, zero;
     MPI_Win counter;
+    MPI_Comm side;
+    MPI_Request overlapping = MPI_REQUEST_NULL;
+    MPI_Comm_dup(WORLD, &side);
     MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &counter);
     MPI_Win_lock_all(0, counter);
     if (setting("SETS_UP")) {
@@ -250,10 +254,15 @@ static void lone_restore(void) {
             MPI_Put(&(long){0}, 1, MPI_LONG, 2, 0, 1, MPI_LONG, counter), MPI_Win_flush(2, counter);
         MPI_Barrier(WORLD);
     }
+    if (rank == 2 && setting("OVERLAPS"))
+        MPI_Ibarrier(side, &overlapping);
     if (rank == 2)
         MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
     if (setting("BARRIER"))
         MPI_Barrier(WORLD);
+    if (rank != 2 && setting("OVERLAPS"))
+        MPI_Accumulate(&zero, 1, MPI_LONG, 2, 0, 1, MPI_LONG, MPI_SUM, counter), MPI_Ibarrier(side, &overlapping);
+    MPI_Wait(&overlapping, MPI_STATUS_IGNORE);
     while (next_step())
         if (rank == 0)
             MPI_Accumulate(&one, 1, MPI_LONG, 2, 0, 1, MPI_LONG, MPI_SUM, counter);
@@ -496,7 +505,32 @@ static void unwound(void) {
 /* It prints nothing before its result. See `run_pass`. */
 static void late_result(void) {
     MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
-    fputs("result ", stdout);
+    puts("result");
+}
+
+static void *await_command(void *commands) {
+    flockfile(commands), pthread_barrier_wait(&handover), getc(commands), funlockfile(commands);
+    return NULL;
+}
+
+/* One monitor has gone, and a thread waits for a command from the other. */
+static void monitored(void) {
+    int gone[2], live[2];
+    pthread_t thread;
+    signal(SIGPIPE, SIG_IGN), pthread_barrier_init(&handover, NULL, 2);
+    socketpair(AF_UNIX, SOCK_STREAM, 0, gone), socketpair(AF_UNIX, SOCK_STREAM, 0, live), close(gone[1]);
+    pthread_create(&thread, NULL, await_command, fdopen(live[0], "r")), pthread_barrier_wait(&handover);
+    fputc('x', fdopen(gone[0], "w")), fputc('x', fdopen(live[0], "w"));
+    MPIX_Checkpoint_commit();
+    close(live[1]), pthread_join(thread, NULL);
+}
+
+/* It prints more than a pipe holds, and then the start of a line that `main` ends. */
+static void long_result(void) {
+    for (int line = 0; line < 5000; line++)
+        puts("a long line");
+    MPIX_Checkpoint_commit();
+    fputs("at last, ", stdout);
 }
 
 static int run_pass(void *model) {
@@ -517,7 +551,7 @@ int main(int argc, char **argv) {
         CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
-        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result),
+        CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result), CASE(monitored), CASE(long_result),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});
