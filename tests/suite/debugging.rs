@@ -264,7 +264,7 @@ fn a_respawned_process_is_not_timed_beside_its_host() {
 fn the_tools_say_so_if_the_file_of_a_node_that_has_joined_is_missing() {
     let directory = tempfile::tempdir().unwrap();
     let options = format!("--respawn --join-dir {} --fault kill:rank=1@1s", directory.path().display());
-    let job = recovered_tidal("3x2", &options);
+    let job = recovered_tidal("3x3", &options);
     shoal("suspend-timeouts 1h", &job);
     std::fs::remove_file(directory.path().join("node-3")).unwrap();
     let oldest = output(Command::new("pgrep").args(["--oldest", "--parent", &proxy_of(&job)]));

@@ -419,3 +419,14 @@ fn sigterm_ends_the_wait_for_new_spares_though_the_ranks_handle_it() {
     let (status, printed) = job.end_with(Signal::TERM);
     assert!(!status.success() && printed.contains("0 spares are left"), "{printed}");
 }
+
+/// The script stands for an applicant that gets no answer.
+#[test]
+fn no_launcher_waits_once_the_ranks_of_all_machines_have_died() {
+    let (job, _folder) = scripted(r#"[ -z "$SHOAL_JOIN" ] || exec sleep 200; exec "$@""#);
+    let folder = TempDir::new().unwrap();
+    let job = job.options(&format!("--timeout 100 --respawn --join-dir {}", folder.path().display()));
+    for run in job.env("VICTIMS", "0x1ff").run_on_machines(3) {
+        assert_eq!(run.status.code(), Some(137), "{run}");
+    }
+}

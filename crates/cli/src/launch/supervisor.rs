@@ -23,7 +23,7 @@ use super::limits::{
     CRASH_NEWS_INTERVAL, LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL,
     STRANDED, TICK,
 };
-use super::machines::{Heard, Note, Survivors, Tree, Vigil};
+use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
@@ -58,6 +58,10 @@ pub struct Supervisor<'job> {
     tree: Tree,
     vigil: Vigil,
     survivors: Survivors,
+    extinction: Extinction,
+    /// For how long no machine is known to have had a rank.
+    extinct_for: Option<Duration>,
+    has_told_of_extinction: bool,
     epitaph: Option<Epitaph>,
     injector: Injector<'job>,
     rank_table: RankTable,
@@ -131,6 +135,9 @@ impl<'job> Supervisor<'job> {
             proxies,
             unfinished: 1 + tree.children(),
             vigil: Vigil::new(&tree),
+            extinction: Extinction::new(tree.links()),
+            extinct_for: None,
+            has_told_of_extinction: false,
             survivors: Survivors::new(&tree, job.outage_deadline),
             epitaph: None,
             tree,
@@ -185,6 +192,7 @@ impl<'job> Supervisor<'job> {
                 time_while(is_deserted, &mut self.deserted_for);
                 time_while(self.rank_table.are_only_stranded_left(), &mut self.stranded_for);
             }
+            self.watch_extinction();
             self.remind();
             if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
                 self.proxies.order_all(&Order::StopAnnouncing);
@@ -203,6 +211,19 @@ impl<'job> Supervisor<'job> {
             epitaph.write(excused);
         }
         self.wind_up(events, inbox)
+    }
+
+    fn watch_extinction(&mut self) {
+        let has_no_ranks = self.has_started
+            && !self.rank_table.ledger.has_finished()
+            && (self.has_finished() || self.rank_table.are_only_applicants_left());
+        for (link, is_extinct) in self.extinction.update(has_no_ranks, Instant::now()) {
+            self.tree.send_on(link, &Note::Extinct(is_extinct));
+        }
+        time_while(self.extinction.is_complete(), &mut self.extinct_for);
+        if self.extinct_for >= Some(STALL) && !std::mem::replace(&mut self.has_told_of_extinction, true) {
+            self.proxies.order_all(&Order::StopAnnouncing);
+        }
     }
 
     fn look_for_epitaph(&mut self) {
@@ -237,7 +258,9 @@ impl<'job> Supervisor<'job> {
         self.rank_table.advance(step, self.has_started);
         self.vigil.advance(step);
         for time in
-            [&mut self.stalled_for, &mut self.deserted_for, &mut self.stranded_for].into_iter().flatten()
+            [&mut self.stalled_for, &mut self.deserted_for, &mut self.stranded_for, &mut self.extinct_for]
+                .into_iter()
+                .flatten()
         {
             *time += step;
         }
@@ -245,7 +268,9 @@ impl<'job> Supervisor<'job> {
 
     fn next_alarm(&self) -> Option<Instant> {
         let keeps_vigil = !self.tree.is_alone() && !self.has_started;
-        let tick = (keeps_vigil || self.stranded_for.is_some() || self.rank_table.count(State::Stopped) > 0)
+        let tick = (keeps_vigil
+            || self.stranded_for.or(self.extinct_for).is_some()
+            || self.rank_table.count(State::Stopped) > 0)
             .then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
@@ -266,7 +291,8 @@ impl<'job> Supervisor<'job> {
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
         let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
             || self.stranded_for.is_some_and(|time| time >= STRANDED)
-            || !self.job.has_other_machines && self.rank_table.are_only_applicants_left();
+            || (!self.job.has_other_machines || self.extinct_for >= Some(STALL))
+                && self.rank_table.are_only_applicants_left();
         let pace = match self.curfew {
             Some(curfew) if self.has_finished() || curfew <= Instant::now() => Pace::Hasty,
             None if is_deserted || (self.has_finished() && !self.is_needed_by_others()) => Pace::Patient,
@@ -488,6 +514,7 @@ impl<'job> Supervisor<'job> {
                 self.rank_table.note_departure();
                 self.spread_departure(Some(link));
             }
+            Note::Extinct(is_extinct) => self.extinction.hear(link, is_extinct, Instant::now()),
             Note::Pong => self.survivors.hear(link),
             // The rest no longer matters to ranks that have ended.
             _ if self.pace.is_some() => {}
@@ -511,6 +538,7 @@ impl<'job> Supervisor<'job> {
     }
 
     fn lose(&mut self, link: usize) {
+        self.extinction.hear(link, true, Instant::now());
         self.survivors.give_up(link);
         if self.pace.is_some() {
             return;

@@ -6,6 +6,7 @@
 //! holders of the secret can open or read.
 
 mod channel;
+mod extinction;
 mod listener;
 mod marks;
 mod rendezvous;
@@ -23,6 +24,7 @@ use clap::builder::NonEmptyStringValueParser;
 use shoal::directory::Interface;
 use shoal::init::settings;
 
+pub use self::extinction::Extinction;
 pub use self::rendezvous::{Departure, Meeting, meet};
 pub use self::survivors::Survivors;
 pub use self::tree::{Heard, Note, Tree};

@@ -47,6 +47,8 @@ pub enum Note {
     Aborted(u8),
     /// Passed on: the ranks of some machine have run to their end. So those that are stopped are not merely suspended with the job.
     Departed,
+    /// Both ways, as it changes: whether a job that has not finished has no rank left on the sender's side of the link.
+    Extinct(bool),
     /// Flooded: the job has left these processes out.
     LeftOut(Vec<Range<Process>>),
 }
