@@ -92,6 +92,12 @@ fn refuse(cause: &str) -> ! {
     std::process::abort()
 }
 
+/// For an argument under `-fdefault-integer-8`.
+fn narrow(wide: i64) -> c_int {
+    wide.try_into()
+        .unwrap_or_else(|_| refuse(&format!("the argument {wide} does not fit in MPI's integers of 4 bytes")))
+}
+
 /// An array that C is about to see or has just seen. A negative length is C's to refuse.
 unsafe fn array<'a, T>(first: *const T, length: impl TryInto<usize>) -> &'a [T] {
     match length.try_into() {
