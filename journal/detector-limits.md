@@ -40,9 +40,3 @@ A node that 1,000 wait for must be asked by each in time, and each now also test
 
 One call once took 26.6 s for a cut of 8 s, perhaps since each new channel first tried a relay that was out of date. [An earlier fix](bugs/few-files-stall-a-job-after-an-outage.md) ends such advice.
 `advice_that_is_out_of_date_holds_up_only_the_first_new_channel` holds that, and passed with no further change.
-
-## Found, and not yet tried
-
-- A search [can miss a rare way round](../tests/known/search_misses_the_way_round_two_racks/README.md). The tests of links search in the same way, so a stalled call can now meet that before any data waits.
-- [A relay with few files](../tests/known/relay_with_few_files_fails_a_link_with_a_way_round/README.md) leaves some of its callers without an answer.
-- Seeds 15008 and 15009 of the audit kill a rank inside `MPI_Finalize`. The job has status 137, as [documented](../docs/diagnosing.md#output-and-the-exit-status), and the audit's `due_status` still wants 0.

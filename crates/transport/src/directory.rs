@@ -357,6 +357,11 @@ impl Directory {
         Some(self.connect_limits(self.residents(node).next()?)[0])
     }
 
+    /// The word in which the processes of `node` share their sweeps. It is free for the same reason.
+    pub(crate) fn sweep_word(&self, node: usize) -> Option<&AtomicU64> {
+        Some(self.connect_limits(self.residents(node).next()?)[1])
+    }
+
     fn listing(&self, process: Process) -> Listing {
         let mut listing = Listing::new_zeroed();
         self.memory.read(process * size_of::<Listing>(), listing.as_mut_bytes());

@@ -261,6 +261,11 @@ impl Agent {
         others.filter_map(|node| Some((node, self.state.detector.gateway_of(&self.job, node)?)))
     }
 
+    /// Whether over a sixteenth of the nodes are suspects.
+    pub fn suspects_a_partition(&self) -> bool {
+        16 * self.state.detector.suspects(self.state.clock).len() > self.job.nodes()
+    }
+
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
     pub fn has_told_neighbours(&self) -> bool {
         self.state.gossip.has_told_neighbours(&self.job, &self.state.detector)

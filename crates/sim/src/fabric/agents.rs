@@ -109,6 +109,9 @@ impl Agency {
         for (node, gateway) in self.agent.gateways() {
             reach.note_gateway(node, gateway);
         }
+        if self.agent.suspects_a_partition() {
+            reach.note_partition(now);
+        }
         actions
     }
 }

@@ -94,6 +94,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 }
                 (Ok(true), path) => {
                     self.return_check(claim.from);
+                    self.note_relay(path.unwrap_or(Path::Direct));
                     (pending.trial, pending.tried_path) = (None, path.map(Path::reversed));
                 }
                 (Err(error), _) if error.kind() == ErrorKind::InvalidData => {

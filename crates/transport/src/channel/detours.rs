@@ -7,6 +7,7 @@
 //! The path that has passed becomes the node's [advice](super::path::Advice), and other channels take it without a search.
 
 mod probing;
+pub(super) mod sweeps;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -18,7 +19,7 @@ use shoal_plan::Lane;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
-    LONGEST_SKIP, STANDBY_DELAY, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
+    LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -47,6 +48,8 @@ enum Purpose {
         peer: Process,
         is_signed: bool,
     },
+    /// The node's [sweep](sweeps) for a way to this peer.
+    Sweep(Process),
 }
 
 impl Purpose {
@@ -73,6 +76,19 @@ struct Attempt<S> {
     has_slow_relay: bool,
 }
 
+impl<S> Attempt<S> {
+    fn is_sweep(&self) -> bool {
+        matches!(self.purpose, Purpose::Sweep(_))
+    }
+
+    /// Whether this is a channel's trial of the relay that has just brought other data from the peer's node.
+    fn has_working_relay<L, C: Clock>(&self, cx: &Context<L, C>) -> bool {
+        self.purpose.route().is_some_and(|Route { peer, .. }| {
+            self.path == cx.advice(peer).get().path && cx.reach().is_relayed(peer, cx.clock.now())
+        })
+    }
+}
+
 pub(super) struct Detours<S> {
     /// Oldest first, by the numbers in their streams' tags.
     attempts: BTreeMap<u64, Attempt<S>>,
@@ -85,6 +101,8 @@ pub(super) struct Detours<S> {
     searches: usize,
     /// The last detour that this process has taken. It may well serve for the next peer too.
     latest_path: Option<Path>,
+    /// When a trial last failed to reach its relay.
+    missed_relay_at: Option<Duration>,
     /// For each node that is behind a relay, since when the way back has not been due.
     relayed_since: BTreeMap<usize, Duration>,
     /// Whether the next search is to take a random step. Where several channels search, that of every other tick does. Otherwise a hundred stuck
@@ -110,6 +128,7 @@ impl<S> Detours<S> {
             queue: VecDeque::new(),
             searches: 0,
             latest_path: None,
+            missed_relay_at: None,
             relayed_since: BTreeMap::new(),
             should_skip: false,
             is_checking: false,
@@ -222,6 +241,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.detours.should_skip = wants.len() > 1 && self.cx.running.as_millis() / TICK.as_millis() % 2 == 1;
         (self.detours.queue, self.detours.searches) = (wants.into_iter().map(|want| want.2).collect(), 1);
         self.start_attempts();
+        self.sweep();
         // Checks go on until data has passed, whatever becomes of the wait that began them.
         self.detours.is_checking &= self.cx.reach().open_checks() > 0;
         if self.detours.is_checking {
@@ -253,13 +273,24 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut put_off = VecDeque::new();
         while let Some(route) = self.detours.queue.pop_front() {
             let Some(want) = self.channels.get(&route).and_then(|it| it.want(&self.cx)) else { continue };
-            if want == Want::Search && self.detours.searches == 0 || !self.make_room_for_attempt(want) {
+            if want == Want::Search && !self.may_search() || !self.make_room_for_attempt(want) {
                 put_off.push_back(route);
             } else if let Some(path) = self.choose_path(route, want) {
                 self.attempt_path(route.peer, Purpose::Channel(route), path);
             }
         }
         self.detours.queue = put_off;
+    }
+
+    /// With few files, a search would otherwise end the one that has just begun, before that could pass.
+    fn may_search(&self) -> bool {
+        let is_fresh = |it: &Attempt<_>| {
+            let time =
+                if it.trial.is_open() && it.has_working_relay(&self.cx) { STANDBY_DELAY } else { TICK };
+            it.purpose.route().is_some() && self.cx.running < it.started_at + time
+        };
+        self.detours.searches > 0
+            && (self.has_room_for_attempt() || !self.detours.attempts.values().all(is_fresh))
     }
 
     /// Tests go first, since no data waits for them.
@@ -295,6 +326,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Says which path a channel tries next, and notes that it has.
     fn choose_path(&mut self, route: Route, want: Want) -> Option<Path> {
+        if want == Want::Search
+            && let Some(path) = self.try_found_relay(route)
+        {
+            return Some(path);
+        }
         let Channel { watchdog, connection, .. } = &mut **self.channels.get_mut(&route)?;
         match want {
             Want::Advised => {
@@ -395,6 +431,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let bytes = mtu.unwrap_or(waiting_bytes.clamp(*TRIAL_BYTES.start(), *TRIAL_BYTES.end()));
         let (target, is_signed) = match purpose {
             Purpose::Channel(route) => ((route.peer, route.lane), false),
+            Purpose::Sweep(peer) => ((peer, Lane::Small), false),
             Purpose::Check => ((listener, Lane::Small), false),
             Purpose::Test { peer, is_signed } => ((peer, Lane::Small), is_signed),
         };
@@ -416,6 +453,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 true
             }
             Err(error) if super::table::is_lack_of_files(&error) => {
+                if matches!(purpose, Purpose::Sweep(_)) {
+                    return false;
+                }
                 // A test, or a check that is getting nowhere may have the last socket.
                 let streams = self.detours.streams();
                 let (is_pressing, test_time) = (purpose.tested().is_none(), self.detours.test_time());
@@ -439,7 +479,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 self.retire_up_to(1);
                 false
             }
-            Err(_) => true,
+            Err(_) => {
+                if path.is_relayed() {
+                    self.detours.missed_relay_at = Some(started_at);
+                }
+                true
+            }
         }
     }
 
@@ -465,21 +510,33 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 self.cx.link.round_trip(&mut attempt.stream).unwrap_or(self.cx.running - attempt.started_at);
         }
         if matches!(outcome, Ok(true)) {
+            self.note_relay(attempt.path);
             let (link, stream) = (&mut self.cx.link, &mut attempt.stream);
             self.detours.has_seen_losses |=
                 link.lost_packets(stream) + link.receipt(stream).resent_packets > 0;
         }
+        if outcome.is_err() && attempt.path.is_relayed() && !attempt.trial.is_open() {
+            self.detours.missed_relay_at = Some(self.cx.running);
+        }
         match (outcome, attempt.purpose) {
-            (outcome, Purpose::Test { peer, .. }) => self.advance_test(number, attempt, peer, outcome),
+            (outcome, Purpose::Test { peer, .. } | Purpose::Sweep(peer)) => {
+                self.advance_test(number, attempt, peer, outcome)
+            }
             (Ok(false), _) => _ = self.detours.attempts.insert(number, attempt),
             (Ok(true), _) => self.take_path(attempt),
-            (Err(_), _) => {
+            (Err(error), _) => {
                 // A listener that has no file left resets its callers within a tick.
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
                 }
-                if let Some(route) = attempt.purpose.route().filter(|_| attempt.trial.has_found_no_room()) {
-                    self.excuse_wait_for_relay(route.peer, |_| true);
+                if let Some(Route { peer, .. }) = attempt.purpose.route() {
+                    if attempt.trial.has_found_no_room() {
+                        self.excuse_wait_for_relay(peer, |_| true);
+                    } else if attempt.trial.was_dropped_by_relay(&error)
+                        && attempt.has_working_relay(&self.cx)
+                    {
+                        self.excuse_wait_for_relay(peer, |channel| !channel.watchdog.is_damaged());
+                    }
                 }
                 self.cx.link.close(attempt.stream, Ending::Abort);
             }
@@ -496,7 +553,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let Some(Route { peer, .. }) = attempt.purpose.route().filter(|_| attempt.has_slow_relay) else {
                 continue;
             };
-            if attempt.path == cx.advice(peer).get().path && cx.reach().is_relayed(peer, cx.clock.now()) {
+            if attempt.has_working_relay(cx) {
                 peers.insert(cx.directory.node_of(peer), peer);
             }
         }
@@ -617,6 +674,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for Attempt { stream, trial, purpose, path, heard_at, .. } in self.detours.attempts.values_mut() {
             // The connect takes one round trip, and the answer another.
             let is_overdue = running >= *heard_at + 3 * cx.link.round_trip(stream).unwrap_or_default();
+            if is_overdue && trial.misses_its_relay(&mut cx.link, stream) {
+                self.detours.missed_relay_at = Some(running);
+            }
             if let Some(peer) = purpose.tested() {
                 if !path.is_relayed() && is_overdue && trial.hold(&mut cx.link, stream) {
                     cx.tests(peer).note_pass(cx.clock.now());
@@ -636,6 +696,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             // A held check sends only short packets, so it must not speak for the node for ever.
             running >= *heard_at + HELLO_TIMEOUT
                 || *purpose == Purpose::Check && running >= *started_at + LONGEST_EXCUSE
+                || matches!(purpose, Purpose::Sweep(_)) && running >= *started_at + SWEEP_TIME
                 || purpose.tested().is_some_and(|peer| held_tests.contains(&peer))
         });
     }

@@ -142,6 +142,15 @@ pub const LIKELY_RELAYS: usize = 3;
 /// The most paths that a search skips at random. It is more than the few likely ones with which every search begins.
 pub const LONGEST_SKIP: usize = 16;
 
+/// A search has time for every node of a job of this size. In a larger one a node may need to sweep.
+pub const SEARCHED_NODES: usize = 16;
+
+/// A sweep begins after a stall of this length. Where relays are plenty, a search has found one by then.
+pub const SWEEP_AFTER: Duration = ms(3200);
+
+/// It tries every node within this time, if files allow. So there is time for two rounds.
+pub const SWEEP_TIME: Duration = ms(2000);
+
 /// While other channels wait for a relay, a busy tunnel keeps its place for this long.
 pub const TUNNEL_TURN: Duration = ms(2000);
 /// Its turn also takes in so many copies: the relay's proof, a hello, a welcome and the first frames.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
+use super::detours::sweeps::SharedSweep;
 use super::limits::{CHECK_PERIOD, CUT_OFF_CHECKS, FLOW_MEMORY, TICK};
 use super::link_tests::SharedTests;
 use super::path::SharedAdvice;
@@ -76,6 +77,13 @@ impl<'a> Reach<'a> {
     /// Notes that `node` has lost most of its links, and can be reached by way of `gateway`.
     pub fn note_gateway(&self, node: usize, gateway: usize) {
         SharedAdvice(self.directory.path_word(node)).note_gateway(gateway);
+    }
+
+    /// Notes that the agent hears nothing of much of the job, not even by way of others. No relay mends that.
+    pub fn note_partition(&self, now: Duration) {
+        if let Some(sweep) = SharedSweep::of(self.directory, self.node) {
+            sweep.put_off(now);
+        }
     }
 
     pub(super) fn contact(&self) -> usize {

@@ -15,7 +15,7 @@ use shoal_os::Region;
 
 use super::handshake::{Claim, FILLER, Hello, NO_ROOM, TURNED_AWAY};
 use super::limits::{
-    DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TUNNEL_ROUNDS, TUNNEL_TURN, TURN_BYTES,
+    DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TICK, TUNNEL_ROUNDS, TUNNEL_TURN, TURN_BYTES,
 };
 use super::path::Path;
 use super::trial::{Trial, write_all};
@@ -28,11 +28,13 @@ pub(super) struct Tunnels<S> {
     open: BTreeMap<u64, Tunnel<S>>,
     /// What all tunnels read into. It exists only while there are any.
     buffer: Option<Region>,
+    /// For each node, when a tunnel that worked as far as there was last closed.
+    served_at: BTreeMap<usize, Duration>,
 }
 
 impl<S> Tunnels<S> {
     pub fn new() -> Self {
-        Self { open: BTreeMap::new(), buffer: None }
+        Self { open: BTreeMap::new(), buffer: None, served_at: BTreeMap::new() }
     }
 
     pub fn streams(&self) -> usize {
@@ -190,7 +192,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn refuse_tunnel(&mut self, mut stream: L::Stream, peer: Process) {
         let node_of = |process| self.cx.directory.node_of(process);
         let mut legs = self.tunnels.open.values().filter(|it| it.trial.is_none()).flat_map(|it| &it.legs);
-        let is_excused = legs.any(|leg| node_of(leg.process) == node_of(peer) && !leg.flow.is_silent())
+        // When all turns have just ended, every tunnel is still on trial.
+        let was_served =
+            self.tunnels.served_at.get(&node_of(peer)).is_some_and(|&at| self.cx.running <= at + TICK);
+        let is_excused = (was_served
+            || legs.any(|leg| node_of(leg.process) == node_of(peer) && !leg.flow.is_silent()))
             && write_all(&mut self.cx.link, &mut stream, &mut NO_ROOM.to_vec()).is_ok();
         self.cx.link.close(stream, if is_excused { Ending::Flush } else { Ending::Abort });
     }
@@ -226,7 +232,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn close_tunnel(&mut self, number: u64, ending: Ending) {
-        for leg in self.tunnels.open.remove(&number).into_iter().flat_map(|tunnel| tunnel.legs) {
+        let Some(Tunnel { legs, trial, .. }) = self.tunnels.open.remove(&number) else { return };
+        for leg in legs {
+            if trial.is_none() && !leg.flow.is_silent() {
+                self.tunnels.served_at.insert(self.cx.directory.node_of(leg.process), self.cx.running);
+            }
             self.cx.link.close(leg.stream, ending);
         }
         if self.tunnels.open.is_empty() {

@@ -421,6 +421,10 @@ impl<S> Channel<S> {
         if end == End::Damaged && open.queue_bare(self.received, DAMAGE) {
             open.flush(&mut cx.link, &mut self.outbox, self.received);
         }
+        // A turn at a full relay may end before a tick has seen it.
+        if end != End::Damaged && self.inflow_bytes > 0 && open.path.is_relayed() {
+            cx.reach().note_relayed(self.route.peer, cx.clock.now());
+        }
         self.watchdog.note_failure(end == End::Damaged);
         if self.connects.is_empty() && !(open.is_welcomed() && self.watchdog.is_first_failure()) {
             self.wait = Wait::Pause;
@@ -862,7 +866,7 @@ impl<S> Channel<S> {
             // If this process has been kept from running, the connect may have opened long ago.
             self.advance_connects(cx);
             self.watch(cx);
-            if !self.connects.is_empty() {
+            if !self.connects.is_empty() && !cx.is_local(self.route.peer) {
                 cx.node_connect_limit(self.route).note_miss();
             }
         }

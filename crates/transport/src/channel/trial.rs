@@ -165,6 +165,24 @@ impl Trial {
         self.exchange.is_some()
     }
 
+    /// Whether packets are missing on the way to or from a relay. One that is only slow has taken everything, and said nothing.
+    pub fn misses_its_relay<L: Link>(&self, link: &mut L, stream: &mut L::Stream) -> bool {
+        self.is_on_first_leg() && (!self.is_unanswered() || link.receipt(stream).undelivered_bytes > 0)
+    }
+
+    /// Whether a relay has hung up before it could try the peer, as one does that has too many callers.
+    pub fn was_dropped_by_relay(&self, error: &io::Error) -> bool {
+        let is_reset = matches!(
+            error.kind(),
+            ErrorKind::ConnectionReset | ErrorKind::BrokenPipe | ErrorKind::UnexpectedEof
+        );
+        is_reset && self.is_on_first_leg()
+    }
+
+    fn is_on_first_leg(&self) -> bool {
+        self.listener != self.claim.to && (!self.is_open() || self.sequel.is_some())
+    }
+
     /// Whether the trial has failed only because the relay is full.
     pub fn has_found_no_room(&self) -> bool {
         self.exchange.as_ref().is_some_and(|exchange| exchange.received() == NO_ROOM)

@@ -237,6 +237,8 @@ pub(super) struct Watchdog {
     pub tried_advice: Option<u8>,
     /// The [gateway](super::path::Advice::gateway) that the search has taken into account.
     pub known_gateway: Option<u16>,
+    /// The last of the relays [that the node has found](super::detours::sweeps) which the search has tried, and when.
+    pub tried_relay: Option<(u16, Duration)>,
 }
 
 impl Watchdog {

@@ -99,6 +99,9 @@ impl<'a> Driver<'a> {
         for (node, gateway) in self.agent.gateways() {
             self.network.reach().note_gateway(node, gateway);
         }
+        if self.agent.suspects_a_partition() {
+            self.network.reach().note_partition(crate::tcp::poller::monotonic_time());
+        }
         Ok(true)
     }
 

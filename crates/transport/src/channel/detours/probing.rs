@@ -107,6 +107,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             // The agents may learn of a node's last link only after the search has passed the likely paths.
             1 => self.search_step(route, turn / 4 % (LIKELY_RELAYS + self.cx.directory.rails())),
             2 => None,
+            3 if turn % 8 == 3 => {
+                self.found_relay(peer).map(|it| it.1).or_else(|| self.search_step(route, turn / 2))
+            }
             _ => self.search_step(route, turn / 2),
         };
         // Every other direct trial is signed, in case a stranger fills the peer's queue.
@@ -130,7 +133,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     pub(super) fn pass_test(&mut self, peer: Process) {
         self.cx.tests(peer).note_pass(self.cx.clock.now());
-        self.end_attempts(|it| it.purpose.tested() == Some(peer));
+        self.end_attempts(|it| it.purpose.tested() == Some(peer) || it.purpose == Purpose::Sweep(peer));
     }
 
     pub(super) fn advance_test(
@@ -147,6 +150,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Err(error) => test.trial.was_turned_away(error, age) || test.trial.has_found_no_room(),
         };
         if is_excused {
+            self.note_relay(test.path);
             self.detours.latest_path =
                 Some(test.path).filter(|it| it.is_relayed()).or(self.detours.latest_path);
             self.pass_test(peer);

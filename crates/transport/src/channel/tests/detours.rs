@@ -300,3 +300,95 @@ fn a_search_takes_up_a_way_round_that_the_agents_name_late() {
         job.deliver_within(ms(4000));
     }
 }
+
+/// Node 0 is in a rack of so many, and the last node in the other. Only one node reaches both.
+fn two_racks(nodes: usize, rack: usize, seed: u64) -> Job {
+    let (mut job, bridge) = (Job::new(nodes, Weather::FINE, seed), 1 + seed as usize * 37 % (nodes - 2));
+    let links = (0..rack).flat_map(|near| (rack..nodes).map(move |far| [near, far]));
+    let ways =
+        links.filter(|link| !link.contains(&bridge)).map(|[a, b]| if seed % 4 < 2 { [a, b] } else { [b, a] });
+    job.spoil(&ways.collect::<Vec<_>>(), [CUT, SIZE_LIMIT][seed as usize % 2]);
+    job
+}
+
+#[test]
+fn a_lone_channel_finds_the_only_node_between_two_racks() {
+    for seed in seeds(8) {
+        let mut job = two_racks(150, 75, seed);
+        job.send(0, 149, 5000);
+        job.deliver_within(LINK_TIMEOUT);
+        job.assert_comes_to_rest();
+    }
+}
+
+#[test]
+fn so_do_all_of_a_processs_channels() {
+    for seed in seeds(8) {
+        let mut job = two_racks(100, 50, seed);
+        (1..100).for_each(|peer| job.send(0, peer, 5000));
+        job.deliver_within(LINK_TIMEOUT);
+    }
+}
+
+#[test]
+fn so_do_the_tests_of_its_links() {
+    for seed in seeds(8) {
+        assert_eq!(two_racks(150, 75, seed).wait_for(&[149], ms(30_000)), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_of_a_small_rack_finds_it_for_a_sender_that_it_waits_for() {
+    for seed in seeds(8) {
+        let mut job = two_racks(150, 3, seed);
+        let sender = 149 - seed as usize % 100;
+        job.send(sender, 0, 5000);
+        assert_eq!(job.wait_for(&[sender], LINK_TIMEOUT), None, "seed {seed}");
+        job.deliver_within(ms(0));
+    }
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "Report {")]
+fn that_sender_finds_it_if_nobody_waits() {
+    for seed in seeds(8) {
+        let mut job = two_racks(150, 3, seed);
+        job.send(149 - seed as usize % 100, 0, 5000);
+        job.deliver_within(MINUTE);
+    }
+}
+
+#[test]
+fn a_relay_with_few_files_serves_two_full_nodes() {
+    const EACH: usize = 16;
+    for seed in seeds(4) {
+        let mut job = Job::on_nodes(&[&[0; EACH][..], &[1; EACH], &[2]].concat(), Weather::FINE, seed);
+        job.members.iter_mut().for_each(|it| it.channels.caps = Caps::within(Some(64), 33, 3));
+        for round in 0..3 {
+            for (near, far) in (0..EACH * EACH).map(|pair| (pair / EACH, EACH + pair % EACH)) {
+                job.send(near, far, 100);
+                job.send(far, near, 100);
+            }
+            job.deliver_within(5 * MINUTE);
+            job.run_for(ms(500));
+            if round == 0 {
+                job.spoil(&[[0, 1], [1, 0]], CUT);
+            }
+        }
+    }
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the stalls add up")]
+fn bad_links_that_are_met_in_turn_cost_no_more_than_one() {
+    let mut job = Job::new(4, Weather::FINE, 0);
+    job.spoil(&[[0, 1], [1, 2]], CUT);
+    let start = job.now();
+    for from in 0..2 {
+        job.send(from, from + 1, 5000);
+        job.deliver_within(STALL);
+    }
+    assert!(job.now() <= start + ms(5000), "the stalls add up to {:?}", job.now() - start);
+}

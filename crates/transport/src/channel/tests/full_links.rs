@@ -440,10 +440,7 @@ fn a_fault_that_spares_other_flows_is_reported_in_time_behind_a_deep_queue() {
     assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
 }
 
-/// A known issue: connects meet no queue, and the flows that get through are on other nodes, so nothing
-/// excuses a stall.
 #[test]
-#[should_panic(expected = "Report")]
 fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_link() {
     for seed in 0..12 {
         let mut job = crowd(false, 0, seed);

@@ -5,7 +5,7 @@ use super::*;
 
 impl Job {
     /// Lets member 0 wait for `peers`. Returns after what time it first found a link broken, and to whom.
-    fn wait_for(&mut self, peers: &[Process], longest: Duration) -> Option<(Duration, Process)> {
+    pub(super) fn wait_for(&mut self, peers: &[Process], longest: Duration) -> Option<(Duration, Process)> {
         let start = self.now();
         while self.now() < start + longest {
             self.members[0].channels.check_reach();
