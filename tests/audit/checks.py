@@ -453,12 +453,23 @@ def failed_ranks_stay_out(history):
                 yield f"success after being left out: {call}"
 
 
-def stranded(history) -> set[int]:
-    """The members that were cut off after the job's last agreement, so that nobody can have left them out."""
+def hit_at_the_end(history: History, kind: str) -> set[int]:
+    """The members that reached MPI_Finalize, and were hit after the job's last agreement, so that nobody can have left them out."""
     calls = (call for group in history.groups.values() for call in group.named("agree", "shrink", "rebuild"))
     agreed_s = max((call.exit_s for call in successes(calls)), default=0)
-    cut = {victim for fault in history.faults if fault.kind == "cut" and fault.at_s > agreed_s for victim in fault.victims}
-    return {number for number in cut if history.processes[number].events["leave"] and not history.scenario.harmless}
+    hit = {victim for fault in history.faults if fault.kind == kind and fault.at_s > agreed_s for victim in fault.victims}
+    return {number for number in hit if history.processes[number].events["leave"] and not history.scenario.harmless}
+
+
+def stranded(history: History) -> set[int]:
+    return hit_at_the_end(history, "cut")
+
+
+def killed_in_finalize(history: History) -> set[int]:
+    """Nobody recovers from these deaths, which cost the rest of a rank's program. Only a launcher that sees one can tell."""
+    hosts = history.ending.get("host_statuses")
+    victims = (history.processes[number] for number in hit_at_the_end(history, "kill"))
+    return {it.number for it in victims if not it.events["end"] and (hosts is None or it.node in hosts)}
 
 
 def failed_finalizes(history) -> set[int]:
@@ -498,6 +509,8 @@ def due_status(history):
     """Losses are forgiven only if somebody goes on. Nobody can if the last member dies before any rebuild has succeeded."""
     if failed_finalizes(history):
         return UNFINALIZED_STATUS
+    if killed_in_finalize(history):
+        return KILLED_STATUS
     members = {process.number for process in history.processes.values() if process.events["joined"]}
     is_rebuilt = any(successes(group.named("rebuild")) for group in history.groups.values())
     return KILLED_STATUS if members and members <= history.hit("kill") and not is_rebuilt else 0

@@ -255,6 +255,14 @@ class DoctoredRecords(Doctored):
         self.assertFalse(list(checks.stranded_ranks_do_not_guess(self.history)))
         self.objects(checks.job_ends)
 
+    def test_status_zero_though_a_rank_was_killed_in_finalize(self) -> None:
+        self.strand(60)
+        self.history.faults[0].kind = "kill"
+        self.history.processes[0].events["end"].clear()
+        self.objects(checks.job_ends)
+        self.history.ending["status"] = checks.KILLED_STATUS
+        self.assertFalse(list(checks.job_ends(self.history)))
+
     def test_a_cut_off_rank_that_finalizes_while_another_works(self) -> None:
         end = self.strand(60)
         self.history.processes[1].events["leave"][0]["at_s"] = end["at_s"] + 1
