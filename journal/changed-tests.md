@@ -44,7 +44,7 @@ Of the 15 that pass, most guard against a bug that a later fix had made. So the 
 ## Changes since 9c28e122
 
 A model that wrote none of these changes judged them by reading. After that, the refusal of arrays of strings was undone, the Fortran and Python examples got their 300 s back,
-and the case of `mpirun`'s deadlock got its checks of the status and the output back. The other looser rows stand.
+and the case of `mpirun`'s deadlock got its checks of the status and the output back. The first three rows are back as [trials](../tests/trials) that must pass, and `status_rule.rs` names its two machines. The other looser rows stand.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -70,3 +70,10 @@ and the case of `mpirun`'s deadlock got its checks of the status and the output 
 
 Two tests of test_faults.py cut a link between processes that have no descriptor left, and demanded an error though a third host could relay. The promise says otherwise.
 They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with the same limits. Nobody else has checked that.
+
+## Staging that a slow machine broke
+
+| Test | What went wrong | Change |
+|---|---|---|
+| `the_forecast_survives_a_crash_before_its_first_checkpoint` | On a slow machine its crash at 100 ms preceded the first pass. The forecast was exact, but the model had no cause to print "stepping again" | That crash stays, in a test that takes the library's line as the evidence of a recovery. A second crash, inside the first pass, must give "stepping again from step 0" |
+| The audit's `DoctoredRecords` | The job had made no allreduce before its crash at 1 s, so there was none to doctor | A record that lacks a call must still pass the checker. Then one with a later crash is made |

@@ -53,6 +53,14 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn such_an_access_is_refused_even_if_its_origin_restores_nothing() {
+    assert_failed(&Site::new().run("", "lone_restore"), "put a barrier in between");
+    for habit in ["", "SETS_UP=1"] {
+        assert_recovered(&Site::new().run(&format!("BARRIER=1 VICTIMS=2 {habit}"), "lone_restore"));
+    }
+}
+
+#[test]
 fn a_message_from_before_the_restore_does_not_allow_an_access() {
     assert_failed(&Site::new().run("WAY=older", "ordered_access"), "put a barrier in between");
 }
@@ -117,8 +125,8 @@ fn a_spare_takes_no_late_array_back_to_an_older_checkpoint() {
         .layout("4x1")
         .options("--spares 3")
         .run();
-    assert_failed(&run, "does not know the first value of `sum`");
-    assert_finished(&site.run("SHOAL_RESUME=on", "late_array_of_a_spare"));
+    assert_recovered(&run);
+    assert!(run.stderr.contains("checkpoint 1 is read"), "{run}");
 }
 
 #[test]
@@ -160,6 +168,12 @@ fn a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns() {
 }
 
 #[test]
+fn the_loop_in_rust_takes_only_the_world() {
+    let run = Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("duplicate").layout("2x1").run();
+    assert_failed(&run, "communicated before the resilient loop");
+}
+
+#[test]
 fn a_second_loop_in_rust_is_refused() {
     let run = Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("").layout("2x1").run();
     assert_eq!(run.stdout.matches("only one resilient loop").count(), 2, "{run}");
@@ -193,6 +207,16 @@ fn the_loop_waits_for_a_broken_link_as_for_any_outage() {
     let run = job.options("--fault blackhole:node=0,2@1s --fault heal@80s").run();
     assert!(run.stderr.contains("going on from"), "{run}");
     assert_eq!(run.value("energy"), expected.value("energy"));
+}
+
+#[test]
+fn a_failed_write_to_disk_raises_nothing_in_python() {
+    let (script, folder) = (repository().join("tests/programs/unwritable.py"), tempfile::tempdir().unwrap());
+    let job = Program::at(built("python/bin/python", "make mpi4py")).job(&format!("-B {}", script.display()));
+    let job = job.env("PYTHONPATH", built("prefix/lib/python", "make").to_str().unwrap());
+    let run =
+        job.env("SHOAL_CHECKPOINT_DIR", folder.path().join("saved").to_str().unwrap()).layout("1x1").run();
+    assert!(run.status.success() && run.stdout == "True\nFalse\n", "{run}");
 }
 
 #[test]

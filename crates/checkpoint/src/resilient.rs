@@ -40,20 +40,30 @@ pub fn check_no_earlier_loop() -> Result {
 ///
 /// `world` is the job's, and must be unused: a spare could not repeat what the others had done with it. Each pass gets
 /// a new communicator of the same ranks. Every other that has more than one member is revoked by a fault.
-/// A second loop is refused.
+/// After the loop, [`Job::world`](shoal::Job::world) has the ranks of the last pass. A second loop is refused.
 pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
-    mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+    pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
-    if world.has_been_used() {
+    if !world.is_world() || world.has_been_used() {
         fail!(
             Misuse,
             "the program communicated before the resilient loop, which a spare could not do; move that inside"
         );
     }
-    let mut checkpoints = Checkpoints::new(world)?;
+    let checkpoints = Checkpoints::new(world.clone())?;
+    let spared = checkpoints.folder_name();
+    // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.
+    let give_up_files = move || drop(shoal_os::open_files::disconnect_all(&spared));
+    world.watching_for_exclusion(give_up_files, || run_passes(checkpoints, pass))
+}
+
+fn run_passes<'job, T>(
+    mut checkpoints: Checkpoints<'job>,
+    mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+) -> Result<T> {
     let (mut last_fault, mut futile_passes) = (None, 0);
     // When a rebuild was first refused for a broken link, since the last checkpoint.
     let mut broken_since = None;

@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use shoal::init::settings::{Join, Settings};
 use tempfile::TempDir;
 
+use crate::shape::Shape;
+
 /// By this a launcher that a rank runs knows that the directory which it has inherited is another job's.
 const OUTER_DIRECTORY: &str = "PMI_SHOAL_JOIN_DIR";
 
@@ -65,17 +67,27 @@ impl Joining {
     }
 }
 
+/// The ports that a launch's processes and nodes listen on. A respawned process has an agent of its own, and applies from one more.
+pub fn ports_needed(shape: &Shape, respawns: usize) -> usize {
+    shape.ranks() + shape.0.len() + 2 * respawns.min(shape.ranks())
+}
+
 /// The path for [`shoal::init::ENDING_VARIABLE`]. Each of a job's launchers has its own.
 pub fn ending_mark(settings: &Settings) -> Option<PathBuf> {
     Some(settings.join_directory.as_ref()?.join(format!("ending-{:x}", RandomState::new().hash_one(0))))
 }
 
 /// What gives the ranks these settings.
-pub fn environment(settings: &Settings) -> impl Iterator<Item = (OsString, OsString)> {
+pub fn environment(settings: &Settings, respawns: usize) -> impl Iterator<Item = (OsString, OsString)> {
     let directory = settings.join_directory.clone().unwrap_or_default().into_os_string();
     let join = if settings.join == Join::On { "on" } else { "" };
-    let all =
-        [("SHOAL_JOIN_DIR", directory.clone()), (OUTER_DIRECTORY, directory), ("SHOAL_JOIN", join.into())];
+    let respawn = if respawns > 0 { "on" } else { "" };
+    let all = [
+        ("SHOAL_JOIN_DIR", directory.clone()),
+        (OUTER_DIRECTORY, directory),
+        ("SHOAL_JOIN", join.into()),
+        (shoal::init::RESPAWN_VARIABLE, respawn.into()),
+    ];
     // An empty one is as good as unset.
     let is_needed = |(name, value): &(&str, OsString)| !value.is_empty() || env::var_os(name).is_some();
     all.into_iter().filter(is_needed).map(|(name, value)| (name.into(), value))

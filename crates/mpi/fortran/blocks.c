@@ -2,7 +2,7 @@
  * See src/sentinel.rs. Its global names are weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
-void mpi_shoal_note_flags(const void *address);
+void mpi_shoal_note_flags(const void *address), mpi_shoal_note_operands(int kind);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
@@ -16,8 +16,15 @@ static void unpack(void *array, void *copy) { mpi_shoal_unpack(array, copy); }
 __attribute__((weak, visibility("protected"), alias("pack"))) void *_gfortran_internal_pack(void *);
 __attribute__((weak, visibility("protected"), alias("unpack"))) void _gfortran_internal_unpack(void *, void *);
 
+/* If this file is linked twice, these too are the first copy's. */
+__attribute__((weak, visibility("hidden"), alias("pack"))) void *shoal_own_pack(void *);
+__attribute__((weak, visibility("hidden"), alias("unpack"))) void shoal_own_unpack(void *, void *);
+
 /* The plain mpif.h has this block, as does a file in which the plug-in has seen MPI_Sizeof without an interface. See src/intrinsic.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
+
+/* The plug-in gives these to a file whose operands may be of such a kind, and do not show it. See src/format.rs. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_operands_10_[], shoal_operands_16_[];
 
 #define NOTE(block) \
     extern char block[]; \
@@ -43,10 +50,14 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_unknown_flags();
     if (shoal_unknown_flags_ || shoal_bare_sizeof_)
         mpi_shoal_note_bare_sizeof();
+    if (shoal_operands_10_)
+        mpi_shoal_note_operands(10);
+    if (shoal_operands_16_)
+        mpi_shoal_note_operands(16);
 
     /* Otherwise the compiler takes an alias for its target. */
-    void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack};
-    if (linked[0] != pack || linked[1] != unpack)
+    void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack, shoal_own_pack, shoal_own_unpack};
+    if (linked[0] != linked[2] || linked[1] != linked[3])
         mpi_shoal_note_unseen_packing();
 }
 

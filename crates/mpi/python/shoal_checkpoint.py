@@ -70,9 +70,11 @@ def _is_numpy(array: Any) -> bool:
 
 
 def _owner(array: Any, view: MPI.buffer) -> Any:
+    if not view.nbytes:
+        return view
     while isinstance(array, memoryview) or (_is_numpy(array) and not array.flags.owndata):
         array = array.obj if isinstance(array, memoryview) else array.base
-    if isinstance(array, (bytearray, ArrayType)) and view.nbytes:
+    if isinstance(array, (bytearray, ArrayType)):
         return memoryview(array)
     return array if _is_numpy(array) else view
 
@@ -107,6 +109,10 @@ def commit() -> None:
     _check(_library.MPIX_Checkpoint_commit())
 
 
-def wait() -> None:
-    """Waits until the last commit is confirmed. All ranks call it."""
-    _check(_library.MPIX_Checkpoint_wait())
+def wait() -> bool:
+    """Waits until the last commit is confirmed. False if a write to disk has failed, which ends no job. All ranks call it."""
+    code = _library.MPIX_Checkpoint_wait()
+    if MPI.Get_error_class(code) == MPI.ERR_IO:
+        return False
+    _check(code)
+    return True

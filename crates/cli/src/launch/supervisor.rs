@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
+use super::epitaph::Epitaph;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::ledger::{Objection, Process};
@@ -57,9 +58,12 @@ pub struct Supervisor<'job> {
     tree: Tree,
     vigil: Vigil,
     survivors: Survivors,
+    epitaph: Option<Epitaph>,
     injector: Injector<'job>,
     rank_table: RankTable,
     respawns_left: usize,
+    /// The processes that the job has left out. Only a job with respawns keeps them.
+    left_out: BTreeSet<Process>,
     barrier: Barrier,
     /// Why no barrier can be completed any more, once that is known.
     absence: Option<String>,
@@ -80,6 +84,8 @@ pub struct Supervisor<'job> {
     stranded_for: Option<Duration>,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
+    /// Whether such a signal may have ended a rank here, or has found none left. Ranks may also outlive one, and crash later.
+    is_ending_on_request: bool,
     /// When to say that ranks have outlived that signal.
     reminder: Option<Instant>,
     /// When `--timeout` ends the job.
@@ -125,11 +131,13 @@ impl<'job> Supervisor<'job> {
             proxies,
             unfinished: 1 + tree.children(),
             vigil: Vigil::new(&tree),
-            survivors: Survivors::new(&tree),
+            survivors: Survivors::new(&tree, job.outage_deadline),
+            epitaph: None,
             tree,
             injector,
             rank_table: RankTable::new(&job.site, job.timeouts, job.is_newcomer),
             respawns_left: job.respawns,
+            left_out: BTreeSet::new(),
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
@@ -140,6 +148,7 @@ impl<'job> Supervisor<'job> {
             deserted_for: None,
             stranded_for: None,
             request_to_end: None,
+            is_ending_on_request: false,
             reminder: None,
             time_limit: job.time_limit,
             pace: None,
@@ -169,10 +178,12 @@ impl<'job> Supervisor<'job> {
             if self.pace.is_none() {
                 self.injector.apply_due(&self.proxies, &mut self.rank_table);
                 self.watch_barrier();
+                self.look_for_epitaph();
+                self.kill_for_respawning();
                 let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
-                time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
+                time_while(self.rank_table.are_only_stranded_left(), &mut self.stranded_for);
             }
             self.remind();
             if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
@@ -187,14 +198,30 @@ impl<'job> Supervisor<'job> {
             self.finish_if_over();
         }
         self.await_recovery(inbox);
+        let excused = self.rank_table.ledger.excused();
+        if let Some(epitaph) = self.epitaph.as_ref().filter(|_| excused.is_some() || self.abort.is_some()) {
+            epitaph.write(excused);
+        }
         self.wind_up(events, inbox)
+    }
+
+    fn look_for_epitaph(&mut self) {
+        let are_all_stopped = self.rank_table.count(State::Running) == 0 && !self.rank_table.have_all_ended();
+        if let Some(excused) = self.epitaph.as_ref().filter(|_| are_all_stopped).and_then(Epitaph::read) {
+            if let Some(excused) = excused {
+                self.excuse(excused);
+            }
+            self.rank_table.note_departure();
+        }
     }
 
     /// Keeps a machine that has lost all its ranks until it hears whether the job has finished without them.
     fn await_recovery(&mut self, inbox: &Receiver<Event>) {
         while self.has_started
             && self.verdict.is_none()
-            && self.request_to_end.is_none()
+            && !self.is_ending_on_request
+            && self.abort.is_none()
+            && self.job.time_limit.is_none_or(|time| Instant::now() < time)
             && self.rank_table.needs_word_of_recovery()
             && self.survivors.sides() > 0
         {
@@ -249,6 +276,14 @@ impl<'job> Supervisor<'job> {
             if let (Pace::Patient, Some(rank)) = (pace, self.rank_table.first(State::Stopped)) {
                 let example = self.job.site.describe(rank);
                 say(format_args!("only stopped ranks are left, such as {example}; killing them"));
+            }
+            if let Some(rank) =
+                self.rank_table.first(State::Running).filter(|_| self.stranded_for >= Some(STRANDED))
+            {
+                let example = self.job.site.describe(rank);
+                say(format_args!(
+                    "the job has finished without the ranks that are left, such as {example}; killing them"
+                ));
             }
             self.pace = Some(pace);
             if is_deserted && self.rank_table.ledger.has_finished() {
@@ -338,7 +373,9 @@ impl<'job> Supervisor<'job> {
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
-            Event::ReceiptDue(node) => self.proxies.order(node, &Order::Receipt),
+            Event::ReceiptDue(node) => {
+                self.proxies.order(node, &Order::Receipt { is_whole: self.loss.is_none() })
+            }
             Event::Flushed => {}
             Event::Left { is_orderly } => {
                 self.proxies_present -= 1;
@@ -417,10 +454,16 @@ impl<'job> Supervisor<'job> {
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
             Statement::Withdrew => self.rank_table.withdraw(rank),
-            Statement::Finished(excused) => {
+            Statement::Finished(mut excused) => {
+                // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.
+                if excused.is_empty() && !ledger.knows_numbers() {
+                    excused.push(0..self.job.site.layout.size());
+                }
                 ledger.note_finish(rank);
                 self.excuse(excused);
             }
+            Statement::LeftOut(processes) => self.note_left_out(processes),
+            Statement::Recovered(processes) => ledger.note_recovery(&processes),
             Statement::FailedFinalize => ledger.note_failed_finalize(rank),
             Statement::Aborted { code, recovered } => {
                 let status = ledger.status_of_abort(code, recovered.as_deref().unwrap_or_default());
@@ -441,6 +484,7 @@ impl<'job> Supervisor<'job> {
                 }
                 self.tree.send_on(link, &Note::Pong);
             }
+            Note::LeftOut(processes) => self.note_left_out(processes),
             Note::Aborted(status) => self.spread_abort(status),
             Note::Departed => {
                 self.rank_table.note_departure();
@@ -555,10 +599,58 @@ impl<'job> Supervisor<'job> {
         self.tree.send_down(&Note::Release(news.clone()));
         self.proxies.order_all(&Order::Release(news));
         if ends_startup {
-            self.has_started = true;
+            if std::mem::replace(&mut self.has_started, true) {
+                self.stop_respawning();
+            }
+            self.epitaph = self
+                .job
+                .join_directory
+                .as_deref()
+                .filter(|_| self.job.has_other_machines)
+                .and_then(Epitaph::of_current_job);
             self.rank_table.begin_program();
             self.tree.outlast_outages(self.job.outage_deadline);
             self.injector.start_clock(Origin::Startup);
+        }
+    }
+
+    fn note_left_out(&mut self, processes: Vec<Range<Process>>) {
+        let before = self.left_out.len();
+        self.left_out.extend(processes.iter().cloned().flatten().filter(|_| self.job.respawns > 0));
+        if self.left_out.len() > before {
+            self.tree.flood(&Note::LeftOut(processes));
+        }
+    }
+
+    /// A rank that stays stopped never learns that it was left out, and so would never make room for a new process.
+    fn kill_for_respawning(&mut self) {
+        if self.respawns_left > 0
+            && !self.injector.will_wake_ranks()
+            && let Some(rank) = self.rank_table.find_stopped_member(&self.left_out)
+        {
+            say(format_args!(
+                "{} is stopped, and was left out; killing it to respawn it",
+                self.job.site.describe(rank)
+            ));
+            self.rank_table.withdraw(rank);
+            self.proxies.order(self.job.site.layout.node_of(rank), &Order::SignalRank(rank, SIGKILL));
+        }
+    }
+
+    /// A new process would run the script from its start, and take a rank of this program with the settings of the first.
+    fn stop_respawning(&mut self) {
+        if std::mem::take(&mut self.respawns_left) > 0 {
+            say("--respawn covers only a script's first MPI program; to cover this one, launch it by itself");
+            if !self.job.has_other_machines {
+                self.expect_no_new_spares();
+            }
+        }
+    }
+
+    /// Without this, ranks that lack spares wait until `SHOAL_OUTAGE_DEADLINE`.
+    fn expect_no_new_spares(&self) {
+        if let Some(mark) = &self.job.ending_mark {
+            let _ = std::fs::write(mark, "");
         }
     }
 
@@ -570,8 +662,10 @@ impl<'job> Supervisor<'job> {
             Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
             ending => ending,
         };
-        let is_as_asked =
-            self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
+        let is_as_asked = self
+            .signals
+            .iter()
+            .any(|&it| signals::asks_to_end(it) && ending.status() == Ending::Killed(it).status());
         let is_crash =
             self.curfew.is_none() && !is_as_asked && !self.rank_table.is_victim(rank) && ending.is_crash();
         let is_news = is_crash && !self.rank_table.has_failure();
@@ -594,9 +688,9 @@ impl<'job> Supervisor<'job> {
         let has_chosen_to_end = ending.status() <= 128 && !self.rank_table.is_victim(rank)
             || matches!(ending, Ending::Unfinalized(ABOVE_ALL_SIGNALS..));
         let has_obeyed = is_as_asked || self.request_to_end.is_some() && has_chosen_to_end;
-        if let Some(mark) = self.job.ending_mark.as_ref().filter(|_| has_obeyed && self.has_started) {
-            // Without it the others wait until SHOAL_OUTAGE_DEADLINE.
-            let _ = std::fs::write(mark, "");
+        self.is_ending_on_request |= has_obeyed || self.request_to_end.is_some() && ending.status() <= 128;
+        if has_obeyed && self.has_started {
+            self.expect_no_new_spares();
         }
         let may_respawn =
             self.has_started && self.curfew.is_none() && !has_obeyed && !self.injector.is_restarting();
@@ -657,6 +751,13 @@ impl<'job> Supervisor<'job> {
             return;
         }
         self.proxies.order_all(&Order::StopAnnouncing);
+        self.rank_table.ledger.note_request_to_end();
+        self.is_ending_on_request |= self.pace.is_some();
+        // Ranks that wait for spares run no step, in which they would act on the signal. The other requests may be mere warnings.
+        let may_lack_spares = self.respawns_left == 0 || self.rank_table.count(State::Ended) > 0;
+        if [SIGINT, SIGTERM].contains(&signal) && self.has_started && may_lack_spares {
+            self.expect_no_new_spares();
+        }
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);
         self.deserted_for = None;

@@ -29,6 +29,7 @@ pub struct Assignment {
     pub may_have_input: bool,
     /// The first rank that starts as such a spare.
     pub first_spare: Rank,
+    pub may_respawn: bool,
     /// The ranks to start.
     pub ranks: Vec<(Rank, Node)>,
     /// The names of their nodes.
@@ -52,8 +53,10 @@ pub enum Order {
     Restart(Rank),
     /// Starts a new spare in the place of a rank that has ended.
     Respawn(Rank),
-    /// All output before the oldest [`Report::WantsReceipt`] has been written.
-    Receipt,
+    /// All output before the oldest [`Report::WantsReceipt`] has been written, or else the job's is not whole.
+    Receipt {
+        is_whole: bool,
+    },
     /// Kills any rank that is still there, waits for what the ranks have left running, and leaves.
     Finish(Pace),
     /// The user wants the job over, so it is not to wait until other machines have heard of deaths here.
@@ -111,6 +114,10 @@ pub enum Statement {
     Withdrew,
     /// It has finalized with success, in a job that did without these.
     Finished(Vec<Range<Process>>),
+    /// The job has left these out.
+    LeftOut(Vec<Range<Process>>),
+    /// The program has recovered from the loss of these.
+    Recovered(Vec<Range<Process>>),
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
     Aborted {

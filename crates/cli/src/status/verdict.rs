@@ -1,6 +1,6 @@
 //! The one line that says what is wrong.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use shoal::directory::Directory;
 
@@ -31,6 +31,7 @@ fn main_finding(findings: &Findings, directory: &Directory) -> String {
         .or_else(|| {
             idle(findings, State::Dead)
                 .or(idle(findings, State::Gone))
+                .or(idle(findings, State::LeftOut))
                 .or(idle(findings, State::Unreachable))
                 .map(|activity| format!("RUNNING, but {}", doing(activity)))
         })
@@ -52,6 +53,7 @@ pub fn doing(activity: &Activity) -> String {
         }
         State::Dead => format!(" {is} dead; the last call was {call}"),
         State::Gone => format!(" {is} gone: the job has found the node dead, or left it out"),
+        State::LeftOut => format!(" {is} stopped, and {has} been left out of the job"),
         State::Unreachable => " cannot be asked from this machine, though the job hears the node".into(),
         State::Stopped => format!(" {is} stopped; the last call was {call}"),
         State::Computing => format!(" {has} been computing for {time} since {call}"),
@@ -98,8 +100,10 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
 /// some of them.
 fn whole_nodes(absent: &Activity, silent: &Activity, directory: &Directory) -> Activity {
     let nodes: HashSet<_> = absent.ranks.0.iter().map(|&rank| directory.node_of(rank)).collect();
-    let ranks = silent.ranks.0.iter().copied().filter(|&rank| nodes.contains(&directory.node_of(rank)));
-    Activity { ranks: Ranks(ranks.collect()), call: String::new(), ..*silent }
+    let ranks = silent.ranks.0.iter().filter(|&&rank| nodes.contains(&directory.node_of(rank)));
+    // An absentee is not among the silent if its address is missing from the join directory.
+    let ranks = BTreeSet::from_iter(ranks.chain(&absent.ranks.0).copied());
+    Activity { ranks: Ranks(ranks.into_iter().collect()), call: String::new(), ..*silent }
 }
 
 fn idle(findings: &Findings, state: State) -> Option<&Activity> {

@@ -13,6 +13,7 @@
 mod attribute;
 mod c_descriptor;
 mod callback;
+mod format;
 mod handle;
 mod intrinsic;
 mod kinds;
@@ -21,6 +22,7 @@ mod number;
 mod object;
 mod packing;
 mod profiler;
+mod reach;
 mod recorded;
 mod removed;
 mod section;
@@ -88,6 +90,12 @@ fn refuse(cause: &str) -> ! {
     // SAFETY: it takes no pointer.
     unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
     std::process::abort()
+}
+
+/// For an argument under `-fdefault-integer-8`.
+fn narrow(wide: i64) -> c_int {
+    wide.try_into()
+        .unwrap_or_else(|_| refuse(&format!("the argument {wide} does not fit in MPI's integers of 4 bytes")))
 }
 
 /// An array that C is about to see or has just seen. A negative length is C's to refuse.

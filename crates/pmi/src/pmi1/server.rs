@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
+use super::Loss;
 use super::line::Line;
 use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
@@ -22,7 +23,7 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
-    /// [`Status::Starting`](super::Status::Starting). Like the next five, it gets no reply.
+    /// [`Status::Starting`](super::Status::Starting). Like the next six, it gets no reply.
     Starting,
     /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
@@ -32,8 +33,12 @@ pub enum Action {
     Fail,
     /// [`Status::Recovered`](super::Status::Recovered).
     Recovered(Vec<Range<usize>>),
+    /// [`Status::Lost`](super::Status::Lost).
+    Lost(Loss, Vec<Range<usize>>),
     /// [`Status::Ending`](super::Status::Ending).
     Ending(u8),
+    /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
+    Flush,
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -75,6 +80,11 @@ impl Server {
         format!("cmd=appnum appnum={number}\n")
     }
 
+    /// The reply to [`Action::Flush`].
+    pub fn receipt(is_whole: bool) -> &'static str {
+        if is_whole { "cmd=flush_ack rc=0\n" } else { "cmd=flush_ack rc=-1\n" }
+    }
+
     /// Takes the first request off what a rank has sent, if all of it is there.
     pub fn next_action(&mut self, unread: &mut Vec<u8>) -> Option<Action> {
         match Line::take(unread) {
@@ -99,6 +109,7 @@ impl Server {
             "get_appnum" => return Some(Action::Program),
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
+            "flush" => return Some(Action::Flush),
             "withdraw" => return Some(Action::Withdraw),
             "starting" => return Some(Action::Starting),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
@@ -110,6 +121,10 @@ impl Server {
                     .field("runs")
                     .map_or(Some(Vec::new()), Self::read_runs)
                     .map(Action::Recovered);
+            }
+            "left_out" => return Some(Action::Lost(Loss::LeftOut, Self::read_runs(request.field("runs")?)?)),
+            "outlived" => {
+                return Some(Action::Lost(Loss::Recovered, Self::read_runs(request.field("runs")?)?));
             }
             "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
             "fail" => return Some(Action::Fail),

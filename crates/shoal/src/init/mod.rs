@@ -26,6 +26,7 @@ mod error;
 mod foreign;
 pub mod handover;
 pub(crate) mod holder;
+pub mod input;
 mod launcher;
 mod limits;
 mod modex;
@@ -54,14 +55,16 @@ use std::time::Instant;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
+use shoal_pmi::pmi1::StatusChannel;
 use shoal_pmi::{Bootstrap, STARTED_KEY};
 
 pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use self::cores::Cores;
 pub use self::error::StartupError;
 pub use self::foreign::ForeignTask;
-pub use self::launcher::ENDING_VARIABLE;
+use self::input::Input;
 pub use self::launcher::defer_to_rank_0;
+pub use self::launcher::{ENDING_VARIABLE, RESPAWN_VARIABLE};
 pub use self::modex::{JobOverview, MODEX_NAME};
 use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};
@@ -73,6 +76,7 @@ use self::settings::{Join, Settings, Transport};
 use self::task::Task;
 pub use self::terms::build_name;
 use self::ticket::Ticket;
+pub use self::ticket::{TICKET_FILE, check_join_directory};
 pub use self::transport::{Attempt, TransportChoice};
 pub(crate) use self::udp_check::check_udp;
 use crate::control::{AgentSocket, ControlFiles};
@@ -105,6 +109,8 @@ pub struct Joined {
     pub spares: usize,
     /// The machine's parameters, if the job was running already and has measured them.
     pub machine: Option<shoal_plan::Machine>,
+    /// What rank 0 had on its standard input, if the job was running already.
+    pub first_input: Option<Input>,
     /// The processes that run another program than the last spare.
     pub other_programs: Vec<Range<Process>>,
     /// How many working processes share a core, where they are densest.
@@ -248,11 +254,21 @@ fn join_under(
         }
     };
     let Modex { directory, crowding, may_fetch, other_programs, transport, leader } = modex::read(modex)?;
+    if me == 0
+        && ticket.is_none()
+        && spares > 0
+        && other_programs.first().is_some_and(|it| it.start == 0 && it.end >= size - spares)
+    {
+        crate::progress::report(
+            "the spares can replace no rank, since their program, libraries, arguments or directory differ; if only the directory does, set SHOAL_ROLE",
+        );
+    }
     let me = match settings.join {
         Join::Off => me,
         Join::On => leader + me,
         Join::Alone => leader,
     };
+    let first_input = ticket.as_ref().map(|ticket| ticket.first_input);
     let machine =
         ticket.map(|ticket| calibration::decode(&ticket.machine).ok_or(StartupError::Damaged)).transpose()?;
     let directory = Arc::new(directory);
@@ -275,6 +291,7 @@ fn join_under(
         control,
         spares,
         machine,
+        first_input,
         other_programs,
         crowding,
         may_fetch,
@@ -286,6 +303,7 @@ fn join_under(
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
 pub fn conclude(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
     if pmi.rank() == 0 {
+        Input::publish(pmi)?;
         pmi.put(STARTED_KEY, "1")?;
     }
     pmi.fence()
@@ -350,7 +368,8 @@ fn hand_over(
         return;
     }
     let send = |socket| handover::send(socket, settings, secret, modex.as_fd(), control);
-    let _ = match settings.handover {
+    // The launcher of an earlier release would drop the node without a word.
+    let _ = match settings.handover.filter(|_| StatusChannel::is_offered()) {
         Some(socket) => send(socket),
         None => node_monitor::summon(lever, send),
     };

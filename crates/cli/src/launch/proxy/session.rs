@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use rustix::process::Pid;
-use shoal_pmi::pmi1::{Action, Server};
+use shoal_pmi::pmi1::{Action, Loss, Server};
 
 use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
@@ -39,6 +39,8 @@ pub enum Request {
     /// This process has taken the rank's place.
     Init(Pid),
     Barrier,
+    /// It waits for [`Session::give_receipt`].
+    Flush,
     Note(Statement),
     Unknown(String),
 }
@@ -80,6 +82,9 @@ impl Session {
     /// How the rank has ended, given how the process did that was started for it. That may be a wrapper, which hides a failure.
     pub fn ending(&self, outermost: Ending) -> Ending {
         match outermost {
+            Ending::Exited(0) if self.is_taken => {
+                Ending::Unfinalized(self.wrapped.as_ref().map_or(0, Wrapped::status))
+            }
             Ending::Exited(status) if self.is_taken => Ending::Unfinalized(status),
             Ending::Exited(0) => self.hidden_failure().map_or(outermost, Ending::Hidden),
             _ => outermost,
@@ -98,6 +103,10 @@ impl Session {
     /// Lets the rank leave the barrier.
     pub fn release(&mut self) {
         self.reply(Server::RELEASE);
+    }
+
+    pub fn give_receipt(&mut self, is_whole: bool) {
+        self.reply(Server::receipt(is_whole));
     }
 
     /// Reads once, answers what can be answered here, and returns the other requests.
@@ -136,6 +145,7 @@ impl Session {
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
+                Action::Flush => requests.push(Request::Flush),
                 Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());
@@ -143,6 +153,12 @@ impl Session {
                     requests.push(Request::Note(Statement::Joined(process)));
                 }
                 Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
+                Action::Lost(Loss::LeftOut, processes) => {
+                    requests.push(Request::Note(Statement::LeftOut(processes)))
+                }
+                Action::Lost(Loss::Recovered, processes) => {
+                    requests.push(Request::Note(Statement::Recovered(processes)))
+                }
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {

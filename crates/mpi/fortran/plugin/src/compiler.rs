@@ -1,5 +1,6 @@
 //! Runs `f951` again, with other arguments.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -20,10 +21,15 @@ pub enum Descriptors {
     C,
     /// Addresses, as in other MPIs, for what gfortran cannot describe at all. `mpi_f08` has no such form.
     None,
+    /// Native ones, by the `mpif.h` for wide integers, which has only some of the calls.
+    Wide,
 }
 
 /// The options that are removed or looked at, and whose value is the next argument.
 const WITH_VALUE: [&str; 8] = ["-o", "-J", "-I", "-MD", "-MMD", "-MF", "-MT", "-MQ"];
+
+/// The options that a run leaves out if it is only to be read.
+const OUTPUTS: [&str; 3] = ["-o", "-fdump-", "-fc-prototypes"];
 
 /// For a file in which a call without an interface keeps an address. The library sees gfortran pack a section only if that is
 /// not done inline. And the optimiser would assume that no later call can reach the buffer.
@@ -47,7 +53,8 @@ impl Compiler {
         let (mut arguments, mut options) = (env::args_os().skip(1), Vec::new());
         while let Some(argument) = arguments.next() {
             let value = WITH_VALUE.iter().any(|it| argument == *it).then(|| arguments.next()).flatten();
-            if !names_this_plugin(&argument) {
+            // f951 has already made `--param=x` of the second word of `--param x`, which `-march=native` brings.
+            if !names_this_plugin(&argument) && argument != "--param" {
                 options.push([argument].into_iter().chain(value).collect());
             }
         }
@@ -79,7 +86,11 @@ impl Compiler {
     fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
         // The interfaces of mpif.h are Fortran 2018.
         let is_old = matches!(self.last("-std="), Some("f95" | "f2003" | "f2008"));
-        let header = if is_old || descriptors == Descriptors::None { "plain" } else { "buffers" };
+        let header = match descriptors {
+            Descriptors::Wide => "wide",
+            Descriptors::Native | Descriptors::C if !is_old => "buffers",
+            _ => "plain",
+        };
         let kinds = match (self.last("-freal-4-real-"), self.last("-fdefault-real-")) {
             (None, None) => "default",
             (None, Some("8")) => "default-real-8",
@@ -97,7 +108,7 @@ impl Compiler {
             command.arg("-I").arg(self.source().with_file_name("."));
         }
         let modules = match descriptors {
-            Descriptors::Native => kinds.to_owned(),
+            Descriptors::Native | Descriptors::Wide => kinds.to_owned(),
             Descriptors::C => format!("{kinds}-c"),
             Descriptors::None => format!("{kinds}-a"),
         };
@@ -139,7 +150,7 @@ impl Compiler {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
-        if self.has_bare_sizeof {
+        if !self.marks(calls).is_empty() {
             // Optimising at link time would drop what is added to the assembly.
             command.arg("-fno-lto");
         }
@@ -153,14 +164,17 @@ impl Compiler {
             .ok_or_else(|| io::Error::other(format!("f951 has ended with {status}")))
     }
 
+    /// The common blocks by which `blocks.c` tells the library what a call cannot show.
+    fn marks(&self, calls: &[Call]) -> BTreeSet<String> {
+        let operands = calls.iter().flat_map(|it| &it.unseen_kinds).map(|kind| format!("operands_{kind}"));
+        operands.chain(self.has_bare_sizeof.then(|| "bare_sizeof".to_owned())).collect()
+    }
+
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
-    /// And `blocks.c` looks for a block that marks a bare `MPI_Sizeof`.
     fn add_to_assembly(&self, calls: &[Call]) -> io::Result<()> {
         let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
         let mut lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
-        if self.has_bare_sizeof {
-            lines += "\t.comm\tshoal_bare_sizeof_,4,4\n";
-        }
+        lines.extend(self.marks(calls).iter().map(|name| format!("\t.comm\tshoal_{name}_,4,4\n")));
         match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
             Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
             Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
@@ -170,13 +184,24 @@ impl Compiler {
         }
     }
 
+    /// Whether it compiles with the `mpif.h` for wide integers, calls nothing that this lacks, and hands it on in no module.
+    pub fn suits_wide_integers(&self) -> io::Result<bool> {
+        if self.last("-fdefault-integer-8").or(self.last("-finteger-4-integer-8")).is_none() {
+            return Ok(false);
+        }
+        let mut translate = self.aside(self.source(), Descriptors::Wide, &OUTPUTS)?;
+        let code = output(translate.arg(code::OPTION))?.map(Code);
+        let mut written = fs::read_dir(self.scratch.path())?.flatten();
+        Ok(code.is_some_and(|it| it.suits_wide_integers())
+            && !written.any(|it| it.file_name().as_bytes().ends_with(b"mod")))
+    }
+
     /// The file's MPI calls with buffers. None if it does not compile.
     pub fn calls(&mut self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
         if self.last("-E").or(self.last("--help")).or(self.last("--version")).is_some() {
             return Ok(Some(Vec::new()));
         }
-        let left_out = ["-o", "-fdump-", "-fc-prototypes"];
-        let mut translate = self.translation(descriptors, &left_out)?;
+        let mut translate = self.translation(descriptors, &OUTPUTS)?;
         let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
         self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
         let procedures = || code.callees().filter_map(Procedure::named);
@@ -187,12 +212,17 @@ impl Compiler {
         let dump = |source, left_out| {
             output(self.aside(source, descriptors, left_out)?.arg("-fdump-fortran-original"))
         };
-        let preprocessed = [&left_out[..], &["-cpp"]].concat();
-        let parse_tree = match dump(self.source(), &left_out)? {
+        let preprocessed = [&OUTPUTS[..], &["-cpp"]].concat();
+        let parse_tree = match dump(self.source(), &OUTPUTS)? {
             None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
             whole => whole,
         };
-        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default(), code.unset_arrays());
+        let parse_tree = parse_tree.unwrap_or_default();
+        let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
+        let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
+        for call in &mut calls {
+            call.note_unseen_kinds(&in_code, &in_tree);
+        }
         match procedures().find(|it| !seen.contains(it.specific_name)) {
             None => Ok(Some(calls)),
             Some(unseen) => Err(io::Error::other(format!(

@@ -7,6 +7,7 @@
 mod buffer;
 mod code;
 mod compiler;
+mod intrinsic;
 mod procedure;
 mod scope;
 mod syntax;
@@ -72,6 +73,10 @@ fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Opt
         return Ok((Descriptors::Native, native));
     }
     if native.is_none() {
+        if compiler.suits_wide_integers()? {
+            compiler.of_modules = Descriptors::Wide;
+            return Ok((Descriptors::Wide, compiler.calls(Descriptors::Wide)?));
+        }
         compiler.of_modules = Descriptors::None;
     }
     match compiler.calls(Descriptors::None)?.filter(are_right) {
