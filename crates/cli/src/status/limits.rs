@@ -47,6 +47,9 @@ pub const HUB_SHARE_OF_LINK: f64 = 0.25;
 /// A link is lossy if so many of its packets are lost during a look.
 pub const TELLING_LOSSES: u64 = 6;
 
+/// A look goes on, up to so many samples, while it is unclear where packets are being lost.
+pub const MOST_SAMPLES_OF_LOSSES: usize = 9;
+
 /// If this share of a node's losses is with one other node, either of the two may be at fault.
 pub const PARTNERS_SHARE_OF_LOSSES: f64 = 0.9;
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 use shoal::directory::Directory;
 use shoal_plan::Node;
 
-use super::limits::{PARTNERS_SHARE_OF_LOSSES, TELLING_LOSSES};
+use super::limits::{MOST_SAMPLES_OF_LOSSES, PARTNERS_SHARE_OF_LOSSES, TELLING_LOSSES};
 use super::sample::Sample;
 
 #[derive(Debug, Serialize)]
@@ -47,4 +47,52 @@ pub fn of(samples: &[Sample], directory: &Directory) -> Option<LossyLink> {
         all_lost_packets,
         look_s: (samples.last()?.taken_at - samples[0].taken_at).as_secs_f64(),
     })
+}
+
+/// Whether packets were lost, but too few to tell where. A job that waits for cores sends few.
+/// And the latest losses of a few samples may all be with one partner by chance.
+pub fn are_unclear(samples: &[Sample], directory: &Directory) -> bool {
+    let [first, .., last] = samples else { return false };
+    let losses = last.seen().filter_map(|(rank, after)| {
+        Some(after.losses.packets.saturating_sub(first.sightings[rank].as_ref()?.losses.packets))
+    });
+    samples.len() < MOST_SAMPLES_OF_LOSSES
+        && ((1..2 * TELLING_LOSSES).contains(&losses.sum())
+            || of(samples, directory).is_some_and(|link| link.partner.is_some()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use shoal::diagnose::status::{Losses, Sighting};
+    use shoal::directory::{self, Listing};
+
+    use super::*;
+
+    /// Between each two samples, the rank on node 0 loses so many `packets`, and the last on the way to the next of `nodes`.
+    fn needs_a_longer_look(packets: u64, nodes: &[Node]) -> bool {
+        let sample = |(index, &node): (u64, _)| Sample {
+            taken_at: Instant::now(),
+            sightings: vec![Some(Sighting {
+                losses: Losses { packets: index * packets, node },
+                ..Sighting::default()
+            })],
+        };
+        let node = directory::Node::new(String::new(), [127, 0, 0, 1].into(), 0);
+        let listings = (0..3).map(|node| Listing { pid: 0, node, port: 0 }).collect();
+        are_unclear(
+            &(0..).zip(nodes).map(sample).collect::<Vec<_>>(),
+            &Directory::new(vec![node; 3], listings),
+        )
+    }
+
+    #[test]
+    fn a_look_goes_on_for_a_while_if_losses_are_few_or_all_with_one_partner() {
+        assert!(needs_a_longer_look(1, &[1, 2, 1, 2]));
+        assert!(needs_a_longer_look(20, &[1; 4]));
+        assert!(!needs_a_longer_look(20, &[1; MOST_SAMPLES_OF_LOSSES]));
+        assert!(!needs_a_longer_look(20, &[1, 2, 1, 2]));
+        assert!(!needs_a_longer_look(0, &[1; 4]));
+    }
 }

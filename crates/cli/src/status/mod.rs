@@ -24,6 +24,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::json;
 use shoal::diagnose::status::{Answer, Asker, Question};
+use shoal::directory::Directory;
 use shoal_report::limits::PINGS;
 use shoal_report::links::Links;
 
@@ -163,7 +164,7 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
 }
 
 fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
-    let samples = samples(asker, sampler);
+    let samples = samples(asker, sampler, &job.overview.directory);
     let links = Links::new(job.overview.directory.nodes().len(), &sampler.paths(asker, None));
     let (directory, last) = (&job.overview.directory, &samples[samples.len() - 1]);
     let mut with_the_failed = Sample { sightings: last.sightings.clone(), ..*last };
@@ -189,10 +190,12 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
 }
 
 /// Takes a look's samples, and has the nodes ping each other in between.
-fn samples(asker: &mut Asker, sampler: &mut Sampler) -> Vec<Sample> {
+fn samples(asker: &mut Asker, sampler: &mut Sampler, directory: &Directory) -> Vec<Sample> {
     sampler.forgive();
     let (mut samples, mut turns) = (vec![sampler.take(asker)], 0..PINGS);
-    while samples.len() < SAMPLES || samples.len() < MOST_SAMPLES && is_crawling(&samples) {
+    while samples.len() < SAMPLES
+        || samples.len() < MOST_SAMPLES && (is_crawling(&samples) || losses::are_unclear(&samples, directory))
+    {
         let start = Instant::now();
         // A node that has just fallen silent makes each turn long, until a sample finds that out.
         let in_time = |_: &usize| start.elapsed() < PING_TIMEOUT;

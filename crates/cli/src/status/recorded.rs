@@ -72,7 +72,7 @@ fn record() {
     let [pid, path] = ["RECORD_PID", "RECORD_TO"].map(|name| std::env::var(name).expect(name));
     let job = find::jobs(Some(pid.parse().unwrap())).unwrap().pop().expect("the job has started");
     let directory = &job.overview.directory;
-    let samples = samples(&mut job.asker().unwrap(), &mut Sampler::new(directory));
+    let samples = samples(&mut job.asker().unwrap(), &mut Sampler::new(directory), directory);
     let line = |rank: usize| {
         let seen = samples.iter().map(|sample| sample.sightings[rank].as_ref().expect("every node answers"));
         let rows = seen.map(|it| [it.collectives, it.computed_ns / 1000, it.age_ns / 1000, it.polls]);
