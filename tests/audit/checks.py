@@ -454,7 +454,7 @@ def failed_ranks_stay_out(history):
 
 
 def hit_at_the_end(history: History, kind: str) -> set[int]:
-    """The members that reached MPI_Finalize, and were hit after the job's last agreement, so that nobody can have left them out."""
+    """Those that reached MPI_Finalize, and were hit after the job's last agreement, so that nobody can have left them out."""
     calls = (call for group in history.groups.values() for call in group.named("agree", "shrink", "rebuild"))
     agreed_s = max((call.exit_s for call in successes(calls)), default=0)
     hit = {victim for fault in history.faults if fault.kind == kind and fault.at_s > agreed_s for victim in fault.victims}

@@ -246,12 +246,26 @@ static double starved_s(void) {
     return (total_ns - before_ns) * 1e-9;
 }
 
-/* Checked steps, with or without a halo. Records how many took as long as the kernel's timer for a lost packet, beyond
- * the time for which any rank waited for a core in that step or the one before. */
+/* How many steps took as long as the kernel's timer for a lost packet. A wait for a core can make a step as long, and taking
+ * that off can hide a stall. So the steps that hardly waited are also judged as they are, and stand for all. */
+static int count_stalls(const double *took_s, const double *waited_s) {
+    const double STALL_S = 0.15, CALM_S = 0.05;
+    int sure = 0, calm = 0, calm_stalls = 0;
+    for (int step = 1; step <= TIMED_STEPS; step++) {
+        double wait_s = waited_s[step] + waited_s[step - 1];
+        sure += took_s[step] - wait_s > STALL_S;
+        calm += wait_s < CALM_S;
+        calm_stalls += wait_s < CALM_S && took_s[step] > STALL_S;
+    }
+    int scaled = calm ? calm_stalls * TIMED_STEPS / calm : 0;
+    return scaled > sure ? scaled : sure;
+}
+
+/* Checked steps, with or without a halo. Records how many stalled. */
 static void steps(int count, bool has_halo) {
     static double took_s[TIMED_STEPS + 1], waited_s[TIMED_STEPS + 1];
     static long sent[HALO_WORDS], received[HALO_WORDS];
-    int next = (process + 1) % processes, previous = (process + processes - 1) % processes, stalls = 0, code = MPI_SUCCESS;
+    int next = (process + 1) % processes, previous = (process + processes - 1) % processes, code = MPI_SUCCESS;
     for (long step = 0; step < count && !code; step++) {
         long own = sent[HALO_WORDS - 1] = step + process, sum;
         entry_s = now_s();
@@ -264,8 +278,7 @@ static void steps(int count, bool has_halo) {
         if (step < TIMED_STEPS) took_s[step + 1] = now_s() - entry_s, waited_s[step + 1] = starved_s();
     }
     if (!code) code = MPI_Allreduce(MPI_IN_PLACE, waited_s, TIMED_STEPS + 1, MPI_DOUBLE, MPI_SUM, comm);
-    for (int step = 1; step <= TIMED_STEPS; step++) stalls += took_s[step] - waited_s[step] - waited_s[step - 1] > 0.15;
-    record("outcome", code, stalls);
+    record("outcome", code, count_stalls(took_s, waited_s));
 }
 
 int main(int argc, char **argv) {

@@ -25,17 +25,8 @@ static void signal_after(int number, struct timespec delay) {
 
 /* Under `shoal run` a node is a process group. */
 static void strike_node(int number) {
-    kill(0, number == SIGALRM ? SIGKILL : SIGPROF);
-}
-
-static void pause_for_good(int number) {
-    (void)number;
     signal_after(SIGKILL, (struct timespec){.tv_sec = 12});
-    raise(SIGSTOP);
-}
-
-__attribute__((constructor)) static void expect_pause(void) {
-    signal(SIGPROF, pause_for_good);
+    kill(0, number == SIGALRM ? SIGKILL : SIGSTOP);
 }
 
 static void crash_soon(char occasion) {

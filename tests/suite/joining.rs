@@ -229,7 +229,7 @@ fn tidal(steps: usize) -> Job {
 
 #[test]
 fn the_fortran_example_keeps_its_digest_through_8_lost_nodes_with_two_spare_ones() {
-    keeps_its_digest(waves("6000"), 8);
+    keeps_its_digest(waves("10000"), 8);
 }
 
 #[test]

@@ -90,6 +90,13 @@ fn damage_is_an_error_in_time_though_its_sender_pauses() {
     assert!(is_in_time && late.is_empty(), "the pause put off the error: {is_in_time}, {late:?}");
 }
 
+/// A known issue: see journal/bugs/oracle-misses-a-late-relay.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "after it was due")]
+fn an_error_is_in_time_though_a_relay_comes_and_goes() {
+    all_pass(5_500_930_068_489, 1);
+}
+
 /// Both faults strike rank 0 while its part of a barrier is on the wire.
 fn damage_is_in_time(pause: Duration) -> bool {
     let (second, hop, has_failed) = (Duration::from_secs(1), Duration::from_millis(10), Cell::new(false));

@@ -101,6 +101,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// That relay, if it is the next that a channel's search should try. The first try is beyond the tick's allowance, like one of advice.
     pub(super) fn try_found_relay(&mut self, route: Route) -> Option<Path> {
         let (relay, path) = self.found_relay(route.peer)?;
+        // A second trial would only add to the work of a relay that is slow.
+        let mut own = self.detours.attempts.values().filter(|it| it.purpose.route() == Some(route));
+        if own.any(|it| it.trial.is_open() && matches!(it.path, Path::Relay { node, .. } if node == relay)) {
+            return None;
+        }
         let watchdog = &mut self.channels.get_mut(&route).filter(|it| !it.is_crowded(&self.cx))?.watchdog;
         let is_retry = watchdog.tried_relay.is_some_and(|(tried, _)| tried == relay);
         // The search needs turns of its own, however often the relay changes.
