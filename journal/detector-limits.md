@@ -40,3 +40,19 @@ A node that 1,000 wait for must be asked by each in time, and each now also test
 
 One call once took 26.6 s for a cut of 8 s, perhaps since each new channel first tried a relay that was out of date. [An earlier fix](bugs/few-files-stall-a-job-after-an-outage.md) ends such advice.
 `advice_that_is_out_of_date_holds_up_only_the_first_new_channel` holds that, and passed with no further change.
+
+## A transpose on a slowed link
+
+Tests of idle links were suspected of making [this case](../tests/known/transpose_on_a_slowed_link) worse. The builds ran side by side on four cores, at loads of 170 to 280.
+At 8e622f71, 3 jobs of 10 had not finished after 240 s. With those tests, 6 of 14 had not, and one more took the link for broken. So few runs do not tell the two apart.
+Every bad job had gone round 7 to 23 links, and no good one round more than 2. The tests could tell the channels of the queue that they meet, which was not tried.
+
+## Not attempted
+
+These reasons are from reading the code.
+
+| Known issue | Why |
+|---|---|
+| Round trips of 2 to 4 s, or a one-way cut in a first handshake on such a link | A connect, a hello and a frame take three round trips. That leaves no time for a second try |
+| Many more stuck links than connections | Each link needs a connection for 3 s before it may be blamed. A shorter turn would blame slow ones |
+| A node that was paused blames others late | It cannot tell a lost peer from one that was suspended with it, and wakes a little later |
