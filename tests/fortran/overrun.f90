@@ -26,6 +26,15 @@ program overrun
   to = 0
   call MPI_Sendrecv(from, 1, pair, 0, 0, to(1, :3), 1000, pair, 0, 0, MPI_COMM_SELF, status, k)
   call check(k == MPI_SUCCESS .and. all(to(1, :3) == [1, 1, 0]), 'the count of a receive is only a limit')
+  call MPI_Sendrecv([4, 5, 6], 3, MPI_INTEGER, 0, 0, to(1, :3), 2, pair, 0, 0, MPI_COMM_SELF, status, k)
+  call check(k == MPI_SUCCESS .and. all(to(1, :4) == [4, 5, 6, 0]), 'a section may end inside an element')
+  call MPI_Get_elements(status, pair, k)
+  call check(k == 3, 'the status counts that part')
+  call MPI_Sendrecv([9], 1, MPI_INTEGER, 0, 0, to(1, :3), 2, pair, 0, 0, MPI_COMM_SELF, status, k)
+  call check(k == MPI_SUCCESS .and. all(to(1, :4) == [9, 5, 6, 0]), 'a shorter message leaves the rest')
+  call MPI_Sendrecv(from, 2, pair, 0, 0, to(1, :3), 2, pair, 0, 0, MPI_COMM_SELF, status, k)
+  call check(k /= MPI_SUCCESS .and. to(1, 4) == 0, 'a longer one fails')
+  to = 0
   position = 0
   call MPI_Pack([7, 8], 2, MPI_INTEGER, to(1, :3), 1000, position, MPI_COMM_SELF, k)
   call check(k == MPI_SUCCESS .and. all(to(1, :3) == [7, 8, 0]), 'so is the size of packed data')

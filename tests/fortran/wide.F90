@@ -1,4 +1,4 @@
-! For -fdefault-integer-8. CALLS, IN_PLACE and HANDS_ON each add something that must not compile.
+! For -fdefault-integer-8. CALLS, AGREES, IN_PLACE and HANDS_ON each add something that must not compile.
 #ifdef HANDS_ON
 module layer
   include 'mpif.h'
@@ -19,6 +19,9 @@ program wide
   if (total /= 4 .or. comm /= MPI_COMM_NULL) stop 1
 #ifdef CALLS
   if (provided > 0) call MPI_Dims_create(ranks, 2, errors, total)
+#endif
+#ifdef AGREES
+  call MPIX_Comm_iagree(MPI_COMM_WORLD, total, comm, errors(1))
 #endif
 #ifdef IN_PLACE
   call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_INTEGER8, MPI_SUM, MPI_COMM_WORLD, errors(1))

@@ -1,5 +1,7 @@
-"""Rank 1 revokes an intercommunicator while the others are in a lower-case reduction on it."""
+"""RANK revokes|dies: one rank does that while the others are in a lower-case reduction on an intercommunicator."""
 
+import signal
+import sys
 from contextlib import suppress
 
 from mpi4py import MPI
@@ -10,12 +12,16 @@ comm = MPI.Intracomm(world.Split(side)).Create_intercomm(0, world, 2 - 2 * side)
 comm.allreduce(1)
 merged = comm.Merge()
 own = merged.Create(comm.group)
-world.Barrier()
-if world.rank != 1:
-    with suppress(MPI.Exception):
+dies = sys.argv[2] == "dies"
+with suppress(MPI.Exception):
+    world.Barrier()
+    if world.rank != int(sys.argv[1]):
         comm.allreduce(1)
+    elif dies:
+        signal.raise_signal(signal.SIGKILL)
 comm.Revoke()
+shrunk = comm.Shrink()
 # The program's own are made as mpi4py's are, and are not revoked.
-counts = comm.Shrink().allreduce(1), merged.allreduce(1), own.allreduce(1)
+counts = [each.allreduce(1) for each in ([shrunk] if dies else [shrunk, merged, own])]
 if world.rank == 0:
     print(*counts)

@@ -32,8 +32,12 @@ fn revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py() {
 fn so_does_revoking_an_intercommunicator() {
     let script = repository().join("tests/programs/lower_case_intercomm.py");
     let python = Program::at(built("python/bin/python", "make mpi4py"));
-    let run = python.job(script.to_str().unwrap()).layout("4x1").run();
-    assert_eq!(run.stdout, "2 4 2\n", "{run}");
+    for (event, counts) in
+        [("1 revokes", "2 4 2\n"), ("3 revokes", "2 4 2\n"), ("1 dies", "2\n"), ("3 dies", "1\n")]
+    {
+        let run = python.job(&format!("{} {event}", script.display())).layout("4x1").run();
+        assert!(run.stdout == counts && !run.stderr.contains("panicked"), "{event}: {run}");
+    }
 }
 
 #[test]

@@ -424,7 +424,7 @@ fn with_wide_integers_mpif_h_has_the_calls_whose_integers_are_scalars() {
     assert_eq!(run("").stdout, "T\nT\n");
     assert_refused(&run("halves"), OTHER_SIZE);
     assert_refused(&run("large"), "does not fit");
-    for more in ["-DCALLS", "-DIN_PLACE", "-DHANDS_ON"] {
+    for more in ["-DCALLS", "-DIN_PLACE", "-DHANDS_ON", "-DAGREES"] {
         assert!(
             compile("wide.F90", "-fdefault-integer-8", more).is_err_and(|it| it.contains("mpif.h:3:")),
             "{more}"
@@ -531,6 +531,28 @@ fn in_every_binding_reals_of_16_bytes_are_reduced_in_their_own_format_or_refused
             run(right).assert_passed();
             assert_refused(&run(wrong), "another format of 16 bytes");
         }
+    }
+}
+
+#[test]
+fn so_they_are_through_a_routine_that_takes_any_type() {
+    let run = |flags| built_by_shell("check.f90 any_sum.f90 generic.F90", MPIFORT, flags)("");
+    run("-DKIND=16 -DMATCHED").assert_passed();
+    for flags in ["-DKIND=10 -DMATCHED", "-DKIND=10 -DMATCHED -DBINDING=mpi -O2 -flto"] {
+        assert_refused(&run(flags), "another format of 16 bytes");
+    }
+}
+
+#[test]
+fn a_real_of_16_bytes_that_is_no_operand_casts_no_doubt() {
+    built_by_shell("check.f90 any_sum.f90 generic.F90", MPIFORT, "-DKIND=16")("").assert_passed();
+}
+
+#[test]
+fn an_array_that_an_intrinsics_result_has_allocated_is_passed_whole() {
+    for flags in ["-DWHOLE=x -DQUAD", "-DWHOLE=x", "-DWHOLE=x(:)", "-DWHOLE=x(::1)", "-DWHOLE=x(1:)"] {
+        built_by_shell("check.f90 assigned.F90", MPIFORT, &format!("-DBINDING=mpi {flags}"))("")
+            .assert_passed();
     }
 }
 

@@ -4,8 +4,10 @@
 //! start several in different orders. Whatever closes a shadow closes its parent, and the other way round. Only the
 //! parent announces it, so thousands of shadows make no more news than one.
 
-use crate::comm::CommState;
+use crate::agent::control::CommError;
 use crate::comm::create::Continuation;
+use crate::comm::{Comm, CommState};
+use crate::error::{Cause, Failure};
 use crate::wire::signature::Signature;
 use crate::{CommId, Engine, Fabric, Request};
 
@@ -51,14 +53,26 @@ impl<F: Fabric> Engine<F> {
                 comm.raise(&mut self.worker, comm_error);
             }
         }
-        let revocation = |parent| self.comms.get(&parent)?.error_state.comm_error.filter(|it| it.revoked);
         let in_use = self.comms.iter().filter(|(_, comm)| comm.state != CommState::Retired);
         let revoked: Vec<_> =
-            in_use.filter_map(|(&id, comm)| Some((id, revocation(comm.revoked_with?)?))).collect();
+            in_use.filter_map(|(&id, comm)| Some((id, self.inherited_revocation(comm)?))).collect();
         for (id, comm_error) in revoked {
             self.comms.get_mut(&id).expect("it was just listed").raise(&mut self.worker, comm_error);
         }
         self.worker.has_new_comm_error = false;
         self.worker.publish_report();
+    }
+
+    /// The revocation of the communicator that `comm` follows, in `comm`'s own ranks.
+    /// If it names a process that is no member, it becomes a plain revocation by this one.
+    fn inherited_revocation(&self, comm: &Comm<F>) -> Option<CommError> {
+        let parent = self.comms.get(&comm.revoked_with?)?;
+        let failure = parent.error_state.comm_error.filter(|it| it.revoked)?.failure;
+        let own = |rank| comm.peer_table.group.rank_of(parent.peer_table.group.process(rank));
+        let failure = match [failure.culprit, failure.witness].map(own) {
+            [Some(culprit), Some(witness)] => Failure { culprit, witness, ..failure },
+            _ => comm.peer_table.blame(comm.peer_table.rank, Cause::Revoked),
+        };
+        Some(CommError { failure, revoked: true })
     }
 }

@@ -12,8 +12,20 @@ pub fn calls(table: &Table) -> impl Iterator<Item = Procedure<'_>> {
     };
     procedures(table, Binding::Mpi).filter(move |it| {
         let is_current = it.call.function.is_some() && own_function(it.call).is_none();
-        is_current && it.has_ierror() && !it.is_about_booleans() && it.arguments().all(suits)
+        is_current
+            && it.has_ierror()
+            && !it.is_about_booleans()
+            && it.arguments().all(suits)
+            && !writes_late(it)
     })
+}
+
+/// Whether a number is stored when its request completes, by when the converted copy is gone. A new handle is stored at once.
+fn writes_late(procedure: &Procedure) -> bool {
+    let gives =
+        |base| procedure.arguments().any(|it| it.kind.base == base && it.kind.direction != Direction::In);
+    let starts = procedure.parameter("request").is_some_and(|it| it.kind.direction == Direction::Out);
+    starts && (gives("int") || gives("count"))
 }
 
 pub fn interface(procedure: &Procedure) -> Vec<String> {

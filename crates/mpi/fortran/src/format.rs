@@ -25,12 +25,21 @@ static IS_MARKED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 /// Whether `MPI_Type_match_size` has given a quadruple datatype, which the program may have wanted for either format.
 static IS_MATCHED: AtomicBool = AtomicBool::new(false);
 
+/// Whether a file that calls it has `real(10)`. The reduction may be in another, which names no kind.
+static MATCHES_EXTENDED: AtomicBool = AtomicBool::new(false);
+
 /// Called by `blocks.c`.
 #[unsafe(no_mangle)]
 extern "C" fn mpi_shoal_note_operands(kind: c_int) {
     if let Some(format) = Format::of_kind(kind as u8) {
         IS_MARKED[format as usize].store(true, Relaxed);
     }
+}
+
+/// Called by `blocks.c`.
+#[unsafe(no_mangle)]
+extern "C" fn mpi_shoal_note_matches_extended() {
+    MATCHES_EXTENDED.store(true, Relaxed);
 }
 
 pub fn note_match(datatype: Handle) {
@@ -76,7 +85,8 @@ impl Format {
         let [has_extended, has_quadruple] = IS_MARKED.each_ref().map(|it| it.load(Relaxed));
         match self {
             Self::Extended => has_quadruple && !has_extended,
-            Self::Quadruple => has_extended && (!has_quadruple || IS_MATCHED.load(Relaxed)),
+            Self::Quadruple if IS_MATCHED.load(Relaxed) => has_extended || MATCHES_EXTENDED.load(Relaxed),
+            Self::Quadruple => has_extended && !has_quadruple,
         }
     }
 }

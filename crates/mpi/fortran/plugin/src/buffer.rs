@@ -1,7 +1,7 @@
 //! Works out from an argument's text what sort of buffer it is.
 
 use crate::scope::{Declaration, Scopes};
-use crate::{intrinsic, syntax};
+use crate::{intrinsic, syntax, tree};
 
 /// Whose memory an argument is.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -33,6 +33,8 @@ pub struct Buffer {
     pub has_awkward_parts: bool,
     /// The array that gives it its rank is a pointer.
     pub is_pointer: bool,
+    /// All of an allocatable array. If `x = pack(...)` or the like has allocated it, the unit of its strides was never set.
+    pub is_whole_allocatable: bool,
     /// Not all of that array.
     pub is_section: bool,
     /// A section that gfortran takes from the wrong place, since it has lost the length of the strings.
@@ -52,6 +54,8 @@ pub struct Buffer {
     pub is_handed_on: bool,
     /// gfortran makes `transpose` by swapping the dimensions of a descriptor.
     pub is_transposed: bool,
+    /// Unlike the others, this one is sure: it is declared as numbers or logicals, and not as reals of 16 bytes.
+    pub has_plain_kind: bool,
     /// What `associate` makes of it.
     pub name: Option<Name>,
 }
@@ -186,6 +190,9 @@ impl Buffer {
                 buffer.is_polymorphic |= buffer.is_class;
                 buffer.has_deferred_length |= declared.has("DEFERRED");
                 buffer.is_c_pointer = declared.has("c_ptr") || declared.has("c_funptr");
+                buffer.has_plain_kind =
+                    ["INTEGER", "LOGICAL", "REAL", "COMPLEX"].iter().any(|it| declared.has(it))
+                        && tree::wide_kinds(&declared.0).is_empty();
                 return Some(buffer);
             }
             let component;
@@ -225,6 +232,8 @@ impl Buffer {
         let (mut rank, mut is_whole_so_far, mut has_offset) = (0, true, false);
         let list =
             if subscripts == "FULL" { vec![":"; array.rank()] } else { syntax::split(subscripts, ',') };
+        self.is_whole_allocatable =
+            array.has("ALLOCATABLE") && list.iter().all(|it| *it == ":" || it.starts_with("::1"));
         for subscript in list {
             let bounds = syntax::split(subscript, ':');
             let is_vector = bounds.len() == 1 && Self::read(subscript, scopes).is_none_or(|it| it.rank > 0);

@@ -46,6 +46,8 @@ pub struct Compiler {
     pub of_modules: Descriptors,
     /// Whether the last translation calls `MPI_Sizeof` without an interface.
     has_bare_sizeof: bool,
+    /// Whether it has `real(10)` and calls `MPI_Type_match_size`.
+    matches_extended: bool,
 }
 
 impl Compiler {
@@ -66,6 +68,7 @@ impl Compiler {
             scratch: scratch()?,
             of_modules: Descriptors::Native,
             has_bare_sizeof: false,
+            matches_extended: false,
         };
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
@@ -167,7 +170,11 @@ impl Compiler {
     /// The common blocks by which `blocks.c` tells the library what a call cannot show.
     fn marks(&self, calls: &[Call]) -> BTreeSet<String> {
         let operands = calls.iter().flat_map(|it| &it.unseen_kinds).map(|kind| format!("operands_{kind}"));
-        operands.chain(self.has_bare_sizeof.then(|| "bare_sizeof".to_owned())).collect()
+        let others = [
+            self.has_bare_sizeof.then_some("bare_sizeof"),
+            self.matches_extended.then_some("matches_extended"),
+        ];
+        operands.chain(others.into_iter().flatten().map(String::from)).collect()
     }
 
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
@@ -204,6 +211,8 @@ impl Compiler {
         let mut translate = self.translation(descriptors, &OUTPUTS)?;
         let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
         self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
+        self.matches_extended = code.callees().any(|name| name.contains("mpi_type_match_size"))
+            && tree::wide_kinds(&code.0).contains(&10);
         let procedures = || code.callees().filter_map(Procedure::named);
         if procedures().next().is_none() {
             return Ok(Some(Vec::new()));

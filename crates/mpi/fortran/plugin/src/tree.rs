@@ -23,9 +23,11 @@ pub struct Call {
 }
 
 impl Call {
-    /// Any kind that the file has may be an operand's. The code names the type of each descriptor, but not of each address.
+    /// Any kind that the file has may be an operand's, unless all are declared otherwise.
+    /// The code names the type of each descriptor, but not of each address.
     pub fn note_unseen_kinds(&mut self, kinds_in_code: &[u8], kinds_in_tree: &[u8]) {
-        if self.procedure.has_operands && !self.has_c_descriptors {
+        let are_plain = self.buffers.iter().all(|it| it.as_ref().is_ok_and(|it| it.has_plain_kind));
+        if self.procedure.has_operands && !self.has_c_descriptors && !are_plain {
             self.unseen_kinds =
                 [kinds_in_code, if self.procedure.has_interface { &[] } else { kinds_in_tree }].concat();
         }

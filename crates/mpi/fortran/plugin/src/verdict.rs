@@ -102,6 +102,7 @@ impl Call {
 fn suits_c_descriptors(it: &Buffer) -> bool {
     !(it.name.is_some()
         || it.is_handed_on
+        || it.is_whole_allocatable
         || it.is_transposed
         || it.is_polymorphic
         || it.has_deferred_length
