@@ -200,3 +200,13 @@ fn fortran_keeps_what_it_has_read_ahead_of_a_pipe() {
     let run = read_sources(&sources_in_fortran(), command);
     assert!(run.status.success() && run.stdout.matches("last 2").count() == 3, "{run}");
 }
+
+#[test]
+fn a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write() {
+    let (site, program) =
+        (Site::new(), Program::fortran("formatting_thread", "-fopenmp tests/programs/formatting_thread.f90"));
+    std::fs::write(site.path("script"), format!("exec {} > log 2>&1", program.path().display())).unwrap();
+    let run =
+        site.job("SHOAL_CHECKPOINT_INTERVAL=1h", &Program::at("/bin/bash"), "script").layout("1x1").run();
+    assert!(run.status.success(), "{run}");
+}

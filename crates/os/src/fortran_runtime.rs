@@ -247,8 +247,10 @@ impl Runtime {
         let Some(descriptor_of) = self.descriptor_of else { return Some(of_same_file) };
         // SAFETY: it crashes only for a unit that is left over from internal I/O, and is given none.
         let is_it = |unit: &c_int| unsafe { descriptor_of(unit) } == descriptor;
-        Some(of_same_file)
-            .filter(is_it)
+        // The standard units come first, since the search is unsafe beside another thread's internal I/O.
+        [of_same_file, 0, 5, 6]
+            .into_iter()
+            .find(is_it)
             .or_else(|| self.find_new_unit(is_it))
             .or_else(|| (0..HIGH_FORTRAN_UNITS).find(is_it))
     }
