@@ -6,7 +6,7 @@
 
 **Cause.** The wrapper ran again, with the same `PMI_RANK`.
 
-**Fix.** The launcher notes which files a rank's output goes to, also by way of a filter. Before a respawn it renames those that were not open for appending.
+**Fix.** The launcher notes which files a rank's output goes to, also by way of a filter. Before a respawn it copies those that were not open for appending.
 A new `PMI_RANK` would be worse: wrappers choose a rank's device, folder or input by it, so the new process could compute something else.
 
 **Test.** `a_respawn_keeps_the_log_that_its_wrapper_would_empty` in [spares.rs](../../tests/suite/spares.rs).

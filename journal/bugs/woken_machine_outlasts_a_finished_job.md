@@ -6,8 +6,6 @@
 
 **Cause.** Of the ranks that a job had finished without, a launcher ended only spares and the victims of `--fault`.
 
-**Fix.** After the same 30 s it ends any that has not finalized, and says so.
+**Fix.** After the same 30 s it ends any that has not finalized.
 
 **Test.** `a_machine_that_wakes_after_its_job_has_finished_without_it_ends_with_success` in [joining.rs](../../tests/suite/joining.rs).
-
-**Cost.** A lost rank's wrapper, too, has only those 30 s once the job has finished.

@@ -146,6 +146,11 @@ impl Ledger {
         is_news
     }
 
+    /// Whether the job has yet to recover from a crash.
+    pub fn has_open_crash(&self) -> bool {
+        self.crashes.iter().any(|(process, _)| !self.recovered.contains(process))
+    }
+
     pub fn has_crash(&self) -> bool {
         !self.crashes.is_empty()
     }

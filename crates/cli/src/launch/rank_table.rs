@@ -223,6 +223,12 @@ impl RankTable {
         self.count(State::Running) > 0 && running.all(is_stranded)
     }
 
+    /// Whether a rank still runs that began as a working one, and that no injected fault has hit.
+    pub fn has_running_worker(&self, spares: usize) -> bool {
+        let mut workers = self.entries.iter().take(self.entries.len().saturating_sub(spares));
+        workers.any(|entry| entry.state == State::Running && !entry.is_hit && !entry.is_respawned)
+    }
+
     /// Whether it was respawned, and the job has not admitted it yet.
     pub fn is_applicant(&self, rank: Rank) -> bool {
         self.entries[rank].is_respawned

@@ -288,6 +288,12 @@ impl<'job> Supervisor<'job> {
     }
 
     fn finish_if_over(&mut self) {
+        // A lost rank's wrapper may be saving its files.
+        if self.stranded_for >= Some(STRANDED) && self.rank_table.has_running_worker(self.job.spares) {
+            self.stranded_for = Some(Duration::ZERO);
+            self.proxies.order_all(&Order::StopAnnouncing);
+            self.proxies.order_all(&Order::KillPrograms);
+        }
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
         let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
             || self.stranded_for.is_some_and(|time| time >= STRANDED)
@@ -302,14 +308,6 @@ impl<'job> Supervisor<'job> {
             if let (Pace::Patient, Some(rank)) = (pace, self.rank_table.first(State::Stopped)) {
                 let example = self.job.site.describe(rank);
                 say(format_args!("only stopped ranks are left, such as {example}; killing them"));
-            }
-            if let Some(rank) =
-                self.rank_table.first(State::Running).filter(|_| self.stranded_for >= Some(STRANDED))
-            {
-                let example = self.job.site.describe(rank);
-                say(format_args!(
-                    "the job has finished without the ranks that are left, such as {example}; killing them"
-                ));
             }
             self.pace = Some(pace);
             if is_deserted && self.rank_table.ledger.has_finished() {
@@ -782,7 +780,8 @@ impl<'job> Supervisor<'job> {
         self.rank_table.ledger.note_request_to_end();
         self.is_ending_on_request |= self.pace.is_some();
         // Ranks that wait for spares run no step, in which they would act on the signal. The other requests may be mere warnings.
-        let may_lack_spares = self.respawns_left == 0 || self.rank_table.count(State::Ended) > 0;
+        let may_lack_spares = self.rank_table.ledger.has_open_crash()
+            && (self.respawns_left == 0 || self.rank_table.count(State::Ended) > 0);
         if [SIGINT, SIGTERM].contains(&signal) && self.has_started && may_lack_spares {
             self.expect_no_new_spares();
         }

@@ -49,6 +49,8 @@ pub enum Order {
     SignalAll(i32),
     /// Signals every rank, and none of their helpers, such as filters of their output.
     SignalRanks(i32),
+    /// Kills each process that has called `MPI_Init`, and leaves its wrapper to finish.
+    KillPrograms,
     /// Kills a rank if it is still there, and starts it again.
     Restart(Rank),
     /// Starts a new spare in the place of a rank that has ended.

@@ -122,6 +122,13 @@ impl ChildRank {
         }
     }
 
+    pub fn kill_program(&self) {
+        let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
+        if let Some(pid) = wrapped.or(self.pid.filter(|_| self.session.wrapped().is_none())) {
+            let _ = kill_process(pid, Signal::KILL);
+        }
+    }
+
     /// Notes which process has called `MPI_Init`.
     pub fn note_holder(&mut self, pid: Pid) {
         // A rank whose end has been reported cannot come back.

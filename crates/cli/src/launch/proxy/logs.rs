@@ -1,6 +1,6 @@
 //! The files that a rank's wrapper writes its output to, as by `> log.$PMI_RANK` or `| tee`.
 //!
-//! A respawn runs that wrapper again, which would empty them. So they are moved aside first.
+//! A respawn runs that wrapper again, which would empty them. So they are copied first. They stay in place, since other ranks may share them.
 
 use std::collections::HashSet;
 use std::fs;
@@ -57,8 +57,8 @@ impl Log {
         (flags.contains(OFlags::WRONLY) && !flags.contains(OFlags::APPEND)).then_some(Self { path, inode })
     }
 
-    /// Renames it to the first of `NAME.lost-1`, `NAME.lost-2` and so on that is free, unless it is empty or gone.
-    pub fn move_aside(&self) -> io::Result<Option<PathBuf>> {
+    /// Copies it to the first of `NAME.lost-1`, `NAME.lost-2` and so on that is free, unless it is empty or gone.
+    pub fn copy_aside(&self) -> io::Result<Option<PathBuf>> {
         if !fs::metadata(&self.path).is_ok_and(|it| it.ino() == self.inode && it.len() > 0) {
             return Ok(None);
         }
@@ -68,6 +68,6 @@ impl Log {
             PathBuf::from(name)
         };
         let free = (1..u32::MAX).map(numbered).find(|it| !it.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
-        fs::rename(&self.path, &free).map(|()| Some(free))
+        fs::copy(&self.path, &free).map(|_| Some(free))
     }
 }

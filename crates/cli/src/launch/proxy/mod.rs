@@ -252,6 +252,7 @@ impl Proxy {
                     self.child_ranks[child].session.give_receipt(is_whole);
                 }
             }
+            Order::KillPrograms => self.child_ranks.iter().for_each(ChildRank::kill_program),
             Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
@@ -409,11 +410,11 @@ impl Proxy {
         for log in &self.child_ranks[index].logs {
             let path = log.path.display();
             if let Some(aside) = log
-                .move_aside()
-                .map_err(|error| format!("that would empty {path}, which cannot be renamed: {error}"))?
+                .copy_aside()
+                .map_err(|error| format!("that would empty {path}, which cannot be copied: {error}"))?
             {
                 self.report(Report::Warning(format!(
-                    "a respawn would empty {path}, so that is now {}",
+                    "a respawn may empty {path}, so a copy is in {}",
                     aside.display()
                 )));
             }

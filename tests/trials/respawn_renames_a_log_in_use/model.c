@@ -1,0 +1,28 @@
+/* Only rank 0 prints. Rank 2 crashes once. */
+#include <fcntl.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+
+static int model(void *unused) {
+    int rank, step = 0;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    while (step < 10) {
+        if (rank == 2 && step == 5 && open("crashed", O_CREAT | O_EXCL, 0600) >= 0)
+            raise(SIGKILL);
+        step++;
+        if (rank == 0)
+            printf("step %d\n", step);
+        MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+    }
+    if (rank == 0)
+        puts("result 42");
+    return MPI_SUCCESS;
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPIX_Run_resilient(model, NULL);
+    return MPI_Finalize();
+}
