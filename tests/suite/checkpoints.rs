@@ -137,6 +137,14 @@ fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
 }
 
 #[test]
+fn a_job_that_succeeds_under_slurm_leaves_no_checkpoint() {
+    let site = Site::new();
+    let job = site.job("SHOAL_CHECKPOINT_DIR=saved", &Program::test("rollback"), "plain");
+    assert_finished(&job.run_under_slurm("salloc --quiet --ntasks=2 build/prefix/bin/shoal srun"));
+    assert_eq!(site.path("saved").read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn the_checkpoint_stays_if_one_rank_fails_to_finalize() {
     let site = Site::new();
     assert_failed(&site.run("", "fails_after_the_loop"), "MPI_Finalize");
@@ -254,6 +262,38 @@ fn a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that() {
 }
 
 #[test]
+fn a_running_jobs_folder_is_held_by_another_rank_besides_rank_0() {
+    let holders = r#"$(grep -c ":$(stat -c %i saved/run-*/job) " /proc/locks)"#;
+    let wait = format!("for _ in $(seq 100); do [ {holders} -ge 2 ] && exit; sleep 0.1; done; false");
+    let site = Site::new();
+    assert_finished(
+        &site.job("", &Program::test("rollback"), "plain").layout("4x1").env("IN_BETWEEN", &wait).run(),
+    );
+}
+
+#[test]
+fn a_job_that_resumes_through_a_link_leaves_the_archive_whole() {
+    let site = Site::new();
+    assert_failed(&site.run("STOP=6", "plain"), "MPI_Abort");
+    let links = [
+        "mv saved archive && mkdir saved && ln -s $PWD/archive/run-* saved",
+        "cp -r archive/* saved && rm -r saved/*/*-* && ln -s $PWD/archive/*/*-* saved/run-*",
+        "cp -r archive/* saved",
+    ];
+    for link in links {
+        assert!(
+            std::process::Command::new("sh")
+                .args(["-c", link])
+                .current_dir(site.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        site.assert_resumes("plain", "6");
+    }
+}
+
+#[test]
 fn a_disk_that_comes_back_empty_is_written_again() {
     let site = Site::new();
     let job = site.job("STOP=6", &Program::test("rollback"), "plain").layout("4x1");
@@ -324,4 +364,12 @@ fn the_checkpoint_stays_if_the_launcher_cannot_write_the_result() {
     let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
     let job = format!("{} run -n 2 -- {} late_result", shoal.display(), program.path().display());
     site.shell(&format!("! SHOAL_CHECKPOINT_DIR=saved {job} > /dev/full && ls saved/*/*/confirmed"));
+}
+
+#[test]
+fn a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk() {
+    let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
+    let job = format!("{} run -n 2 -- {} long_result", shoal.display(), program.path().display());
+    site.shell(&format!("SHOAL_CHECKPOINT_DIR=saved {job} | (sleep 25; cat) > printed"));
+    site.shell("[ $(grep -c '^at last, rank . of 2 passed' printed) = 2 ] && rmdir saved");
 }
