@@ -1,13 +1,9 @@
-# Spares replaced ranks that obeyed SIGTERM, so the job ran on
+# Idle spares replace ranks that obey SIGTERM, so the job runs on
 
-**Found by** a model that wrote none of the code, testing spares.
+**Found by** a model that wrote none of the code, testing spares. It is open, and [its test](../../tests/known/spares_keep_a_terminated_job_running) is expected to fail.
 
-**How it showed.** A model handled SIGTERM by finishing its step and calling `exit(1)`. Spares replaced one rank after the other, and ran the whole forecast.
+**How it shows.** Spares replace ranks that obey SIGTERM by exiting from a handler, so the job can run on to its end.
 
-**Cause.** A spare outlives a request to end that the working ranks handle, and dropped it for good. That fix came after the last release.
+**Cause.** An idle spare drops a request to end that the working ranks handle.
 
-**Fix.** The spare keeps the signal. If it takes a rank, it raises the signal as soon as the program has set its handler. That needs no launcher, and no guess at what the signal means.
-
-**Test.** `a_spare_that_replaces_a_rank_which_obeyed_a_request_to_end_gets_the_request_too` in [spares.rs](../../tests/suite/spares.rs).
-
-**Cost.** The handler may run long after those of the other ranks.
+**A fix was undone.** The spare kept the signal, and raised it once it had a rank. Another such model then showed a job that had handled and committed a SIGHUP act on it again after a later crash (`spare_repeats_a_signal_that_the_job_has_handled`). That wrong result is worse. A spare would have to know whether its checkpoint came after the signal was handled.

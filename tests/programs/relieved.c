@@ -14,9 +14,6 @@ static int pass(void *way) {
     int error = MPI_Allreduce(&is_replacement, &has_replacement, 1, MPI_INT, MPI_MAX, WORLD);
     if (is_replacement && strcmp(way, "exits") == 0)
         exit(2);
-    for (int turns = 0; is_replacement && getenv("OBEY") && turns < 2000; turns++, usleep(10000))
-        if (has_heard)
-            exit(atoi(getenv("OBEY")));
     if (rank == 0 && strcmp(way, "input-inside") == 0)
         getchar();
     if (error || has_replacement)

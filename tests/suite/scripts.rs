@@ -170,6 +170,7 @@ fn survivors_go_on_if_only_the_launcher_or_the_library_is_an_earlier_releases() 
 #[test]
 #[ignore = "their pauses need a quiet machine; run `make trials`"]
 fn mended_bugs_of_the_launcher_stay_mended() {
+    passes(4, "tests/trials/respawn_kills_the_wrapper_of_a_paused_rank/run build/prefix");
     passes(4, "tests/trials/respawn_renames_a_log_in_use/run build/prefix");
     passes(4, "tests/trials/crashed_ranks_wrapper_is_killed_with_status_0/run build/prefix");
     passes(4, "tests/trials/handled_sigterm_ends_all_later_waits_for_spares/run build/prefix");

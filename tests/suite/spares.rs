@@ -349,12 +349,6 @@ fn a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status() {
 }
 
 #[test]
-fn a_spare_that_replaces_a_rank_which_obeyed_a_request_to_end_gets_the_request_too() {
-    let run = relieved("signal", "--spares 2").env("SIGNAL", "TERM").env("OBEY", "3").run();
-    assert!(run.status.code() == Some(3) && !run.stdout.contains("finished"), "{run}");
-}
-
-#[test]
 fn a_rank_that_dies_of_a_second_request_to_end_is_not_respawned() {
     let (job, _folder) = scripted(
         r#"trap '' HUP; [ -z "$SHOAL_JOIN" ] || echo respawned; [ $PMI_RANK = 1 ] || trap '' TERM; exec $WORKER stoppable"#,

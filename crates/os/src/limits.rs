@@ -202,5 +202,3 @@ pub const START_UP_STACK_BYTES: usize = 512 << 10;
 
 /// For the thread that asks other processes whether a request to end is to be obeyed.
 pub const JUDGE_STACK_BYTES: usize = 256 << 10;
-/// How often a former spare looks whether its program has set the handler for a signal that was put off.
-pub const HANDLER_POLL: std::time::Duration = std::time::Duration::from_millis(5);

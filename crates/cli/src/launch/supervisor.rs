@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
@@ -659,7 +659,7 @@ impl<'job> Supervisor<'job> {
                 self.job.site.describe(rank)
             ));
             self.rank_table.withdraw(rank);
-            self.proxies.order(self.job.site.layout.node_of(rank), &Order::SignalRank(rank, SIGKILL));
+            self.proxies.order(self.job.site.layout.node_of(rank), &Order::KillStopped(rank));
         }
     }
 

@@ -51,6 +51,8 @@ pub enum Order {
     SignalRanks(i32),
     /// Kills each process that has called `MPI_Init`, and leaves its wrapper to finish.
     KillPrograms,
+    /// Kills a stopped rank, and its wrapper only if that is stopped too.
+    KillStopped(Rank),
     /// Kills a rank if it is still there, and starts it again.
     Restart(Rank),
     /// Starts a new spare in the place of a rank that has ended.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, Thread};
 
 use super::signals::{action_for, own_handler};
-use crate::limits::{HANDLER_POLL, JUDGE_STACK_BYTES};
+use crate::limits::JUDGE_STACK_BYTES;
 use crate::process::spawn_library_thread;
 
 /// Has a bit for each signal that awaits a decision, beside [`OPEN`].
@@ -16,11 +16,7 @@ static APPEALS: AtomicU64 = AtomicU64::new(0);
 const OPEN: u64 = 1;
 static JUDGE: OnceLock<Thread> = OnceLock::new();
 
-/// Has a bit for each signal that was not obeyed.
-static SPARED: AtomicU64 = AtomicU64::new(0);
-
-/// Runs `wait`, during which a request to end that the program does not handle is put off if `is_spared` says so: until
-/// [`deliver_spared`]. It works once.
+/// Runs `wait`, during which a request to end that the program does not handle is dropped if `is_spared` says so. It works once.
 pub fn with_appeals<T>(is_spared: impl Fn(i32) -> bool + Send + 'static, wait: impl FnOnce() -> T) -> T {
     let judge = move || {
         loop {
@@ -29,9 +25,7 @@ pub fn with_appeals<T>(is_spared: impl Fn(i32) -> bool + Send + 'static, wait: i
                 APPEALS.store(0, SeqCst);
                 // SAFETY: neither call takes a pointer.
                 return unsafe { _ = libc::kill(libc::getpid(), signal) };
-            }
-            SPARED.fetch_or(appeals & !OPEN, SeqCst);
-            if appeals & OPEN == 0 {
+            } else if appeals & OPEN == 0 {
                 return;
             }
             thread::park();
@@ -45,20 +39,6 @@ pub fn with_appeals<T>(is_spared: impl Fn(i32) -> bool + Send + 'static, wait: i
     judge.thread().unpark();
     let _ = judge.join();
     result
-}
-
-/// Raises each signal that was put off, as soon as the program handles it. Only the program knows what it means.
-pub fn deliver_spared() {
-    let spared = SPARED.swap(0, SeqCst);
-    for signal in (1..u64::BITS as i32).filter(|signal| spared >> signal & 1 == 1) {
-        let _ = spawn_library_thread("shoal-judge", JUDGE_STACK_BYTES, move || {
-            while !is_outlived(signal) {
-                thread::sleep(HANDLER_POLL);
-            }
-            // SAFETY: neither call takes a pointer.
-            unsafe { libc::kill(libc::getpid(), signal) };
-        });
-    }
 }
 
 /// For a signal handler. Returns false if the signal is to be obeyed now.

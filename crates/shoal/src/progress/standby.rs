@@ -2,12 +2,11 @@
 //!
 //! Most programs set their handlers only after `MPI_Init`, so a spare has none for a signal that is meant for the ranks. It
 //! ignores those to which programs give a meaning of their own. At a request to end, it asks a working rank, and does as that does.
-//! If it outlives one and is then given a rank, its program gets that signal too.
 
 use std::sync::Arc;
 
 use shoal_engine::{CommId, Process};
-use shoal_os::exit::{deliver_spared, with_appeals};
+use shoal_os::exit::with_appeals;
 use shoal_os::launch::outliving_user_signals;
 
 use super::Runtime;
@@ -24,7 +23,6 @@ pub(crate) fn stand_by(
     let wait = || outliving_user_signals(|| runtime.wait_for_world());
     let (Some(key), runtime) = (key, runtime.clone()) else { return wait() };
     with_appeals(move |signal| do_workers_outlive(signal, &runtime, &directory, &key), wait)
-        .inspect(|_| deliver_spared())
 }
 
 fn do_workers_outlive(signal: i32, runtime: &Runtime, directory: &Directory, key: &Secret) -> bool {

@@ -8,6 +8,7 @@ pub mod session;
 mod standby;
 mod wrapped;
 
+use std::cell::LazyCell;
 use std::collections::{HashSet, VecDeque};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
@@ -239,7 +240,9 @@ impl Proxy {
             Order::SignalRanks(signal) => {
                 self.child_ranks.iter().for_each(|child| child.signal(numbered(signal)))
             }
-            Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
+            Order::SignalNodes(nodes, signal) => {
+                self.signal_nodes(Some(&nodes), numbered(signal), family::descendants)
+            }
             Order::SignalAll(signal) => {
                 self.is_suspended = signal == SIGSTOP;
                 self.find_filters();
@@ -253,6 +256,10 @@ impl Proxy {
                 }
             }
             Order::KillPrograms => self.child_ranks.iter().for_each(ChildRank::kill_program),
+            Order::KillStopped(rank) => match &self.child_ranks[self.index_of(rank)] {
+                child if child.is_child_stopped => child.signal(Signal::KILL),
+                child => child.kill_program(),
+            },
             Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
@@ -260,7 +267,7 @@ impl Proxy {
                 self.kill_all();
                 if has_ranks {
                     // Their filters may have been stopped with them.
-                    self.signal_nodes(None, Signal::CONT);
+                    self.signal_nodes(None, Signal::CONT, family::descendants);
                 }
                 self.lingering = Some(Lingering { pace, clock: Clock::start(), waited: Duration::ZERO });
                 self.poll_within(Duration::ZERO);
@@ -280,11 +287,13 @@ impl Proxy {
         if self.sentinel.next_due().is_some_and(|due| due <= Instant::now()) {
             self.reap();
         }
+        // A search reads all of `/proc`. With one for each signal, a burst would hold up the order to finish for minutes.
+        let family = LazyCell::new(family::descendants);
         while let Some((signal, was_broadcast)) = self.sentinel.release() {
             if !was_broadcast {
-                self.signal_nodes(None, numbered(signal));
+                self.signal_nodes(None, numbered(signal), || family.clone());
             } else if let Some(proxy) = Process::find(process::getpid()) {
-                let missed = family::descendants().into_iter().filter(|it| !family::are_together(it, &proxy));
+                let missed = family.iter().filter(|it| !family::are_together(it, &proxy));
                 for member in missed.filter_map(|it| it.again()) {
                     let _ = process::kill_process(member.pid, numbered(signal));
                 }
@@ -293,7 +302,12 @@ impl Proxy {
     }
 
     /// Signals each process of these nodes, or else of all, once: first their groups, and then whatever has left those.
-    fn signal_nodes(&mut self, nodes: Option<&[Node]>, signal: Signal) {
+    fn signal_nodes(
+        &mut self,
+        nodes: Option<&[Node]>,
+        signal: Signal,
+        descendants: impl FnOnce() -> Vec<Process>,
+    ) {
         let is_meant = |node: &Node| nodes.is_none_or(|nodes| nodes.contains(node));
         let own: Vec<_> = self.assignment.names.keys().copied().filter(is_meant).collect();
         if own.is_empty() {
@@ -303,7 +317,7 @@ impl Proxy {
         for &group in &groups {
             let _ = process::kill_process_group(group, signal);
         }
-        let mut family = family::descendants();
+        let mut family = descendants();
         family.retain(|member| Some(member.pid) != self.sentinel.pid());
         if nodes.is_some() {
             let child_ranks = self.child_ranks.iter().filter(|child| is_meant(&child.node));
