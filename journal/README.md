@@ -156,6 +156,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [`MPI_Get_address` gave the address of a freed copy](bugs/address-of-a-section-is-a-freed-copy.md)
 - [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
+- [An outage inside an agree costs the ranks that do not repeat it](bugs/agree-split-by-an-outage.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
 - [`MPI_Alltoallv` matched `MPI_Alltoallw`](bugs/alltoallv_matches_alltoallw.md)
@@ -164,17 +165,22 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
 - [An array with bounds from 0 was taken for a copy](bugs/array-from-zero-is-taken-for-a-copy.md)
 - [An array that was protected again got the first value of its earlier life](bugs/array-protected-again.md)
+- [An array that `x = pack(...)` had allocated was sent as its first element](bugs/array_assigned_from_an_intrinsic_is_sent_as_its_first_element.md)
 - [Three kinds of section moved the wrong elements with `mpi_f08`](bugs/associate-of-a-section-moves-wrong-elements.md)
 - [`associate (east => u(grid%nx, :))` sent the wrong elements](bugs/associate-with-a-component-subscript-sends-wrong-row.md)
 - [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
 - [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
+- [The audit forgave a kill in `MPI_Finalize`](bugs/audit-forgave-a-kill-in-finalize.md)
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Under Slurm, a bad `-wdir` was blamed on the program](bugs/bad-wdir-blamed-the-program.md)
+- [A buffer of a `block` that began an OpenMP region did not compile](bugs/block_in_an_openmp_region_does_not_compile.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A blocking Fortran call ran over the copy of a section that was too short](bugs/blocking_call_overruns_its_copy.md)
 - [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
 - [A buffer that was passed by `%VAL` or `%REF` crashed](bugs/buffer-passed-by-val-crashes.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
+- [Reads of a pipe from Fortran's or Python's buffer are not seen](bugs/buffered_piped_input_is_read_on_after_a_recovery.md)
+- [A burst of signals held up the launcher's end](bugs/burst-of-signals-held-up-the-end.md)
 - [Ranks on crowded cores took a healthy link for broken](bugs/busy-ranks-take-a-fast-link-for-broken.md)
 - [A blocking call in the destructor of a thread's key panicked](bugs/call-in-a-keys-destructor.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
@@ -184,6 +190,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
 - [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
+- [The checkpoint was removed though the launcher had lost the result](bugs/checkpoint_is_deleted_though_the_launcher_lost_the_result.md)
 - [The child of a rank that was left out changed a shared window](bugs/child_of_a_left_out_rank_spoils_a_window.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [The test of 100,000 communicators failed on a slow machine](bugs/churn-test-ran-out-of-time.md)
@@ -207,11 +214,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
 - [A commit skipped a file whose file system had failed](bugs/commit-skips-a-file-whose-disk-has-failed.md)
 - [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
+- [A commit crashed beside another thread's write to a string](bugs/commit_crashes_beside_a_threads_internal_write.md)
+- [A stream to a monitor failed a commit](bugs/commit_fails_for_a_monitors_stream.md)
 - [`MPI_Compare_and_swap` refused an integer of a selected kind](bugs/compare_and_swap_refuses_an_f90_integer.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
 - [Coverage notes went to one misnamed file](bugs/coverage-notes-go-to-one-misnamed-file.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
 - [Once the disk had failed, a crash inside a commit ended the job](bugs/crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
+- [The launcher killed a crashed rank's wrapper, with status 0](bugs/crashed_ranks_wrapper_is_killed_with_status_0.md)
 - [Crashes used up a node's staging memory](bugs/crashes_use_up_a_nodes_staging_memory.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
@@ -286,6 +296,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [On libfabric, MPI_Finalize hung on a paused rank](bugs/finalize-waits-for-paused-peer-on-libfabric.md)
 - [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
 - [A build with flags by hand lacks the plug-in, and can pass wrong elements](bugs/flags-by-hand.md)
+- [A network that kept flapping held a rebuild for 31 s](bugs/flapping-network-held-a-vote.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
 - [`fork` deadlocked with a thread that made a window under the program's own fork-safe mutex](bugs/fork_deadlocks_with_a_programs_atfork_lock.md)
@@ -315,17 +326,22 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A broken link with a way round ended the job when its relay was full](bugs/full-relay-fails-a-link-with-a-way-round.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
+- [`real(10)` was summed as quadruple if it came through a dummy `type(*)`](bugs/generic_sum_still_takes_extended_reals_for_quads.md)
 - [gfortran 11 moved the wrong elements of `class(*)`](bugs/gfortran-11-moves-wrong-elements-of-class-star.md)
 - [With gfortran 16, a name for `(cells%salt)` sent wrong data](bugs/gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
+- [Global Arrays built only with `ENABLE_I8=OFF`](bugs/global-arrays-needs-narrow-integers.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [A signal that the program handled killed all idle spares](bugs/handled-signal-killed-idle-spares.md)
+- [After a signal that the program outlived, a machine that lost its ranks failed](bugs/handled_signal_fails_a_machine_that_lost_its_ranks.md)
+- [After a SIGTERM that it outlived, a job never again waited for a spare](bugs/handled_sigterm_ends_all_later_waits_for_spares.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [With `-I` by hand, widened reals in a derived type were summed wrongly](bugs/handwritten-flags-sum-wide-reals-wrongly.md)
 - [A loop of recovery gave up on a broken link after 4 seconds, and not 48](bugs/hasty-rounds.md)
 - [`./model | head` in a wrapper failed a finished job](bugs/head-failed-a-finished-job.md)
+- [`| head` fails a finalized program that checks its output, and never stops an endless one](bugs/head_fails_or_hangs_a_finalized_program.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [An outage that heals fails a recovered job, on each machine that had lost its ranks](bugs/healed_outage_fails_a_machine_that_lost_its_ranks.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
@@ -334,10 +350,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
+- [Under `-fdefault-integer-8`, `MPIX_Comm_iagree` left each rank its own flag](bugs/iagree_under_wide_integers_keeps_its_own_flag.md)
 - [A bad link is not found while the rank that needs it computes](bugs/idle-link-is-found-late.md)
 - [The pause of a member that nobody needed ended a job with a window](bugs/idle_members_pause_ends_a_window_job.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
 - [The plug-in could not read some valid buffers](bugs/inherited-component-does-not-compile.md)
+- [An input that another program had appended to was not parked](bugs/input_that_has_grown_is_not_parked.md)
 - [An install killed a job that waited at its rendezvous](bugs/install-killed-a-job-at-its-rendezvous.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [An invalid call fails the valid call before it](bugs/invalid-call-fails-the-one-before.md)
@@ -347,6 +365,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`--join` refused `--ports` and `--address`](bugs/join_refuses_ports_and_address.md)
 - [The launcher of a node that has joined outlasts its job](bugs/joined-launcher-outlasts-its-job.md)
 - [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
+- [`--join --respawn` does not replace a stopped rank that is its node's only process](bugs/joined_node_leaves_its_stopped_rank_unreplaced.md)
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](bugs/kind-check-skips-most-datatypes.md)
 - [`10 end if` turned off the check of sections](bugs/labelled-end-if-turns-off-the-section-check.md)
@@ -365,10 +384,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Under a launcher of another build, a job could not outlive the crash of a node](bugs/launcher-of-another-build-lost-survivors.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
+- [A launcher hung when all ranks of a job ended at once](bugs/launcher_hangs_when_all_ranks_end_at_once.md)
 - [](bugs/launcher_of_another_build_loses_survivors.md)
 - [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](bugs/lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
 - [A rank that was left out appended its stale buffer](bugs/left-out-rank-appends-its-stale-buffer.md)
+- [A left-out rank wrote to a file that it had opened after waking](bugs/left_out_rank_keeps_a_file_that_it_opens_late.md)
 - [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
 - [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
 - [With `-lgfortran`, a halo sent freed memory](bugs/lgfortran-turns-off-the-section-check.md)
@@ -384,6 +405,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A cycle of locks hung if a rank had an idle thread](bugs/lock_cycle_hangs_with_threads.md)
 - [A wait for a lock that had timed out kept others from it](bugs/lock_that_timed_out_keeps_others_out.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
+- [Locking memory was taken for a read](bugs/locking_memory_trips_a_parked_stream.md)
 - [A restore undid the access of an origin that restored nothing](bugs/lone_restore_undoes_an_access.md)
 - [A long line got line breaks](bugs/long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
@@ -411,9 +433,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
+- [A link that named `-lmpi_fortran` twice ended the job](bugs/naming_mpi_fortran_twice_ends_the_job.md)
 - [A rank's own `mpiexec` failed under `--respawn`](bugs/nested-launch-failed-under-respawn.md)
 - [The communicator made after an outage failed for that outage](bugs/new-comm-fails-for-the-outage-before-it.md)
 - [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
+- [A new rank 0 with an empty disk let the shared one fill up](bugs/newcomer_with_an_empty_disk_fills_the_shared_one.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
 - [A peer with no descriptor left hid the way round a link](bugs/no-files-hide-a-way-round.md)
 - [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
@@ -427,6 +451,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
 - [A user's operation hung behind a file call](bugs/operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](bugs/operation-on-another-thread.md)
+- [The simulator's oracle misses a relay that comes late](bugs/oracle-misses-a-late-relay.md)
 - [An ordered write and another thread's shared write got the same bytes](bugs/ordered-beside-shared.md)
 - [Other launchers missed a crash](bugs/other-launchers-missed-a-crash.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
@@ -446,6 +471,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pointer to an inherited component gave a wrong sum](bugs/pointer-to-an-inherited-part-sends-wrong-data.md)
 - [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
 - [A rank that polled a window never heard of a silent member](bugs/polling_a_window_never_hears_of_a_silent_rank.md)
+- [A loop that polled its own flag under a lock hung if it also put](bugs/polling_loop_that_also_puts_hangs_on_a_paused_rank.md)
+- [A model that polls a piped standard input fails after a recovery](bugs/polling_standard_input_fails_after_a_recovery.md)
 - [A loop that polled for a lost node hung if what it fetched kept changing](bugs/polling_that_fetches_news_hangs.md)
 - [`--map-by ppr:N:node --bind-to core` bound nothing](bugs/ppr-node-left-ranks-unbound.md)
 - [A fault inside a `print` hung the loop](bugs/print-of-a-global-sum-hangs-the-loop.md)
@@ -462,6 +489,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [mpi4py's lower-case `allreduce` hung the survivors of a crash](bugs/python_allreduce_hangs_after_a_crash.md)
 - [`Revoke` missed mpi4py's lower-case reductions on an intercommunicator](bugs/python_allreduce_on_an_intercomm_misses_revoke.md)
 - [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
+- [Python's `commit` called an empty array dropped](bugs/python_commit_refuses_an_empty_array.md)
 - [Python's `wait` ended the job on a full disk](bugs/python_wait_ends_the_job_on_a_full_disk.md)
 - [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
@@ -471,8 +499,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
+- [`read (unit, pos=1)` met a false end after a recovery](bugs/read_at_pos_1_meets_the_end_after_a_recovery.md)
 - [A model that keeps its own records is refused](bugs/reader_that_keeps_its_place_is_refused.md)
 - [A section of reals was refused as one of strings](bugs/real-section-is-taken-for-strings.md)
+- [A receive refused a message that fitted its section, if that ended inside an element](bugs/receive_that_fits_its_section_is_truncated.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
 - [The new launcher failed a recovered job of the last release](bugs/recovered_job_of_the_last_release_gets_137.md)
@@ -481,8 +511,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery did not close unit 6](bugs/recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
+- [A recovery dropped what Fortran had read ahead of a pipe](bugs/recovery_drops_fortrans_buffered_input.md)
 - [A nonblocking collective write that was refused blocked](bugs/refused-iwrite-all-blocks.md)
 - [A relative seek undid another thread's write](bugs/relative-seek.md)
+- [A relay with few files failed a link with a way round](bugs/relay-with-few-files.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
 - [After an outage, a vote got another's result or put healthy ranks out](bugs/repeats-after-an-outage.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
@@ -501,9 +533,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A respawned process gives up for good if the join directory's disk is full for a moment](bugs/respawn_gives_up_on_a_full_disk.md)
 - [After a handled warning, `--respawn` replaced the ranks that SIGTERM ended](bugs/respawn_ignores_a_second_kind_of_request_to_end.md)
 - [Respawning kept a terminated job running](bugs/respawn_keeps_a_terminated_job_running.md)
+- [`--respawn` killed the healthy wrapper of a paused rank](bugs/respawn_kills_the_wrapper_of_a_paused_rank.md)
 - [`--respawn` never replaced a rank that stayed stopped](bugs/respawn_leaves_a_stopped_rank_unreplaced.md)
 - [`--respawn` does not replace a rank that crashes behind `| tee`](bugs/respawn_misses_a_crash_behind_a_pipeline.md)
+- [A respawn renamed the file that a living rank was writing](bugs/respawn_renames_a_log_in_use.md)
 - [A respawned rank ran an edited Python script](bugs/respawn_runs_an_edited_python_script.md)
+- [A respawn emptied the log of the rank that it replaced](bugs/respawn_truncates_the_log_of_the_rank_it_replaces.md)
 - [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
 - [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
@@ -514,13 +549,16 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A program with one more array resumed a checkpoint that lacked it](bugs/resume-accepts-other-arrays.md)
 - [An array was resumed as another type](bugs/resume-reads-an-array-as-another-type.md)
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
+- [A resume through a symbolic link erased the archive](bugs/resume-through-a-link-erases-the-archive.md)
 - [A job resumed a checkpoint in which one of its arrays had no elements](bugs/resume_accepts_an_array_that_was_empty.md)
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
 - [Revoking a communicator also revoked a C library's duplicate](bugs/revoke_reaches_a_librarys_own_duplicate.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
+- [Revoking an intercommunicator of mpi4py panicked healthy ranks](bugs/revoking_an_intercomm_of_mpi4py_panics.md)
 - [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
+- [A right sum of `real(16)` was refused for a `real(10)` that MPI never saw](bugs/right_sum_of_quads_is_refused_for_another_files_real_10.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [A running job recovered from another job's checkpoint](bugs/running-job-loads-another-jobs-checkpoint.md)
 - [In Rust, a fault on one thread of a pass left the others waiting](bugs/rust-loop-hangs-with-two-threads.md)
@@ -536,9 +574,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
 - [Failing or cancelling very many sends took minutes](bugs/search-for-a-send.md)
 - [A search missed the last link of a node](bugs/search-misses-a-last-link.md)
+- [A search missed the few nodes between two racks](bugs/search-misses-the-way-round-two-racks.md)
+- [A second job deleted a running job's checkpoint while its rank 0 was dead](bugs/second-job-deletes-while-rank-0-is-dead.md)
 - [Under `--respawn`, a script's second MPI program is refused](bugs/second_program_is_refused_under_respawn.md)
 - [A restore undid the broadcast of a seed](bugs/seed-from-the-clock.md)
-- [A sender that has forgotten a communicator finalizes, though its message is lost](bugs/sender-forgets-a-lost-message.md)
+- [A sender that had forgotten a communicator finalized, though its message was lost](bugs/sender-forgets-a-lost-message.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [A failed `MPI_Sendrecv` hid that it had taken a message](bugs/sendrecv-swallows-a-message.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
@@ -555,6 +595,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A signal to a batch job killed its watchers](bugs/signal-killed-the-watchers.md)
 - [The handler of SIGPIPE was visible after `MPI_Finalize`](bugs/sigpipe_handler_is_not_hidden.md)
 - [SIGTERM ended idle spares though the program handled it](bugs/sigterm-killed-idle-spares.md)
+- [SIGTERM did not end the loop's wait for spares](bugs/sigterm_does_not_end_the_wait_for_spares.md)
 - [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [`MPI_Sizeof` gave a piece of the data as the size](bugs/sizeof-without-interface-gives-garbage.md)
@@ -566,6 +607,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [On libfabric, a slow link was taken for broken](bugs/slow-link-is-taken-for-broken-on-libfabric.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
+- [The receipt for output tore lines, and a slow reader kept a checkpoint](bugs/slow_reader_leaves_a_finished_jobs_checkpoint.md)
 - [A signal was lost while Slurm's controller was away](bugs/slurm-controller-lost-a-signal.md)
 - [Slurm cut a task's record in two](bugs/slurm-cut-a-record.md)
 - [Under `mpiexec` in Slurm, ranks waited in start-up for a task that had died](bugs/slurm-ranks-waited-for-a-dead-task.md)
@@ -579,13 +621,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
+- [A spare that reads its missing input through a filter, before `MPI_Init`, is not noticed](bugs/spare_behind_a_filter_reads_no_input_unnoticed.md)
 - [The spare for rank 0 read an empty input](bugs/spare_for_rank_0_reads_empty_input.md)
 - [A spare was refused for an input that nobody had](bugs/spare_is_refused_for_input_that_nobody_had.md)
 - [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
 - [Spares alone ignored the disk's checkpoint](bugs/spares-ignore-the-disks-checkpoint.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [Spares never joined if the last member died just after its rebuild](bugs/spares-lost-with-the-last-member.md)
-- [Spares replaced ranks that obeyed SIGTERM, so the job ran on](bugs/spares_keep_a_terminated_job_running.md)
+- [Idle spares replace ranks that obey SIGTERM, so the job runs on](bugs/spares_keep_a_terminated_job_running.md)
 - [A provider that spun inside a call hung the job](bugs/spinning_provider_hangs_the_job.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
@@ -601,6 +644,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [`shoal status` called a working node "stopped, dead or cut off"](bugs/status-called-a-node-behind-a-detour-silent.md)
 - [After an upgrade, `shoal status` denied that a running job existed](bugs/status-denied-a-job-of-another-build.md)
+- [`shoal status` judged lost packets too soon](bugs/status-judged-losses-too-soon.md)
 - [`shoal status` misjudged a deadlock of wildcard receives](bugs/status-misjudged-a-wildcard-deadlock.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
 - [The test of the rule for the status had never run whole](bugs/status-rule-had-never-run.md)
@@ -614,6 +658,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [Stopping a tool that never calls MPI killed its wrapper](bugs/stopped_tool_kills_its_wrapper.md)
 - [A store beside a long put failed the window](bugs/store_beside_a_long_put_fails_the_window.md)
+- [A loop that stores in its own part under a lock is taken for one that polls](bugs/storing_in_own_window_is_taken_for_polling.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
 - [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
@@ -663,6 +708,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
 - [A `--report` that could not be written was found only at the end](bugs/unwritable-report-was-found-last.md)
 - [A job whose spares could replace nobody started without a word](bugs/useless_spares_are_found_at_the_first_crash.md)
+- [A program that used only a library's module did not link](bugs/user_of_a_fortran_library_does_not_link.md)
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
 - [The plug-in refused valid scalar subscripts, and substrings of constants](bugs/valid_subscripts_do_not_compile.md)
@@ -683,6 +729,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Win_complete` failed a target that had ended its epoch and was exiting](bugs/win_complete_fails_a_target_that_exits.md)
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
 - [A window failed for an outage that was over](bugs/window-fails-for-an-outage-that-is-over.md)
+- [The commit asked for a barrier that was there](bugs/window_check_overlooks_the_barrier.md)
 - [`MPI_Finalize` sent the program a SIGCHLD](bugs/witness-caused-a-sigchld.md)
 - [A witness kept a program's own filter open](bugs/witness-held-a-filter-open.md)
 - [A pipeline of ksh93 hid a crash](bugs/witness-missed-a-ksh-pipeline.md)
