@@ -1,8 +1,26 @@
 # What the fixes cost
 
-Measured at 9d421dae against the release 8e622f71, in five alternating runs on an idle virtual machine with 32 cores of an AMD EPYC.
+Measured against the release 8e622f71, in five alternating runs on an idle virtual machine with 32 cores of an AMD EPYC.
 The job had 4 emulated nodes of 4 ranks, with unlimited links. Each figure is the median of the runs' mean times, with their range.
-The first three rows are from `shoal bench main --layout 4x4 --steps 50000`. The others repeat one call inside the resilient loop.
+The first three rows are from `shoal bench main --layout 4x4 --steps 50000`. The others repeat one call inside the resilient loop, as [safety.c](../bench/safety.c) does.
+
+## At 3d3123d2
+
+The host was busy: the cores waited 2 to 11 s in all for it in a run of about 7 s.
+
+| Work | Release | With the fixes |
+|---|--:|--:|
+| An 8-byte allreduce (us) | 16.5 (13.9 to 18.9) | 16.3 (15.0 to 18.5) |
+| The same beside a transpose (us) | 189 (179 to 357) | 225 (158 to 287) |
+| A transpose of 48 MiB (ms) | 61.9 (51.4 to 63.4) | 52.9 (49.9 to 67.7) |
+| `MPIX_Comm_agree` (ms) | 0.14 (0.12 to 0.17) | 3.55 (3.00 to 3.92) |
+| A commit of 1 MiB, with no file open (ms) | 3.07 (1.88 to 3.56) | 3.83 (2.74 to 4.11) |
+| Opening a file, writing 64 bytes a rank and closing it (ms) | 7.41 (5.46 to 8.29) | 7.38 (6.81 to 8.35) |
+| One round of a flood, in which 15 ranks send 64 bytes to one (us) | 14.5 (11.3 to 15.8) | 15.6 (12.5 to 16.5) |
+
+Only the agreement's ranges are apart. The medians of a commit and of a step beside a transpose are a quarter and a fifth worse.
+
+## At 9d421dae
 
 | Work | Release | With the fixes |
 |---|--:|--:|
