@@ -3,18 +3,11 @@ program generic
   use any_sum
 #include "binding.inc"
   real(KIND) :: x(2) = 1.5
-  integer :: error, ranks = 1, datatype = MPI_REAL16
-#ifndef MATCHED
-  real(10) :: unsent
-#endif
+  integer :: error, datatype = MPI_REAL16
 
   call MPI_Init(error)
 #ifdef MATCHED
   call MPI_Type_match_size(MPI_TYPECLASS_REAL, storage_size(x) / 8, datatype, error)
-#else
-  call MPI_Allreduce(MPI_IN_PLACE, ranks, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, error)
-  unsent = ranks
-  call check(unsent == 2, 'the ranks')
 #endif
   call global_sum(x, datatype)
   call check(all(x == 3), 'the sum')

@@ -8,13 +8,15 @@ import shoal_checkpoint  # type: ignore[import-not-found]
 
 
 def model() -> None:
-    field = np.zeros((3, 4))
+    field, series = np.zeros((3, 4)), np.zeros(0)
     if "received" in sys.argv:
         field = pickle.loads(pickle.dumps(field, protocol=5))
-    shoal_checkpoint.protect(field=field[1:], nothing=np.empty(0), no_part=np.zeros(3)[:0])
+    shoal_checkpoint.protect(field=field[1:], series=series, nothing=np.empty(0), no_part=np.zeros(3)[:0])
     shoal_checkpoint.commit()
     if sys.argv[1] == "rebound":
         field = field + 1
+    elif sys.argv[1] == "grown":
+        series = np.append(series, 1)
     else:
         field = np.asfortranarray(field) if sys.argv[1] == "transposed" else field.copy()
         shoal_checkpoint.protect(field=None)

@@ -545,7 +545,7 @@ fn so_they_are_through_a_routine_that_takes_any_type() {
 
 #[test]
 fn a_real_of_16_bytes_that_is_no_operand_casts_no_doubt() {
-    built_by_shell("check.f90 any_sum.f90 generic.F90", MPIFORT, "-DKIND=16")("").assert_passed();
+    built_by_shell("check.f90 any_sum.f90 generic.F90 unsent.f90", MPIFORT, "-DKIND=16")("").assert_passed();
 }
 
 #[test]

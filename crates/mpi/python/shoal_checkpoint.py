@@ -70,11 +70,9 @@ def _is_numpy(array: Any) -> bool:
 
 
 def _owner(array: Any, view: MPI.buffer) -> Any:
-    if not view.nbytes:
-        return view
     while isinstance(array, memoryview) or (_is_numpy(array) and not array.flags.owndata):
         array = array.obj if isinstance(array, memoryview) else array.base
-    if isinstance(array, (bytearray, ArrayType)):
+    if isinstance(array, (bytearray, ArrayType)) and view.nbytes:
         return memoryview(array)
     return array if _is_numpy(array) else view
 
@@ -87,8 +85,13 @@ def _is_dropped(name: str) -> bool:
     return _is_numpy(_owners[name]) and sys.getrefcount(_owners[name]) == sys.getrefcount(unshared["owner"])
 
 
+def _references(**arguments: Any) -> int:
+    return sys.getrefcount(arguments["unshared"])
+
+
 def protect(**arrays: Any) -> None:
     """Restores each array in place, and has every commit save it. To put another under its name, first give None."""
+    held = {name for name in arrays if sys.getrefcount(arrays[name]) > _references(unshared=object())}
     for name, array in arrays.items():
         view = MPI.buffer.frombuffer(bytearray() if array is None else array, readonly=False)
         datatype = MPI.BYTE
@@ -98,7 +101,8 @@ def protect(**arrays: Any) -> None:
                 datatype = MPI.Datatype.fromcode(array.dtype.char)
         start, count = ctypes.c_void_p(view.address), ctypes.c_int64(view.nbytes // datatype.size)
         _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(datatype.handle)))
-        _owners[name] = _owner(array, view)
+        # An empty array that was made just for this call stands for None.
+        _owners[name] = _owner(array, view) if view.nbytes or name in held else view
 
 
 def commit() -> None:
