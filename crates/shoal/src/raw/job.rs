@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_engine::{CommId, Outcome, Process, Samples};
+use shoal_engine::{CommId, Memory, Outcome, Process, Samples};
 use shoal_os::RaceFreedom;
 use shoal_plan::{Layout, Machine};
 
@@ -95,8 +95,11 @@ impl Job {
         if directory.size() > 1 {
             init::rank_monitor::dismiss();
         }
-        // A node's leader has just freed every node's record.
-        shoal_os::process::trim_heap();
+        // Measuring the links has filled the pools of buffers, and a node's leader has just freed every node's record.
+        runtime.with(|engine| {
+            drop(engine.take_pooled_buffers());
+            engine.fabric().tidy();
+        });
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world =
             if is_replacement { stand_by(&runtime, directory, key) } else { runtime.wait_for_world() };

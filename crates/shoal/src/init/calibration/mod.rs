@@ -14,7 +14,7 @@ mod timing;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use shoal_engine::{Memory, Process};
+use shoal_engine::Process;
 use shoal_plan::Machine;
 use shoal_pmi::Bootstrap;
 
@@ -118,9 +118,6 @@ pub(crate) fn calibrate(
         init::Ticket::issue(launcher, settings, given::encode(machine))?;
     } else if echoes.all().contains(&launcher.rank()) {
         echo::serve(runtime).map_err(with_advice)?;
-    }
-    if launcher.rank() == 0 || echoes.all().contains(&launcher.rank()) {
-        runtime.with(|engine| engine.fabric().tidy());
     }
     init::check_udp(runtime, directory, launcher.rank(), settings, start)?;
     let is_first_of_node =
