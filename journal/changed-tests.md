@@ -77,3 +77,10 @@ They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with
 |---|---|---|
 | `the_forecast_survives_a_crash_before_its_first_checkpoint` | On a slow machine its crash at 100 ms preceded the first pass. The forecast was exact, but the model had no cause to print "stepping again" | That crash stays, in a test that takes the library's line as the evidence of a recovery. A second crash, inside the first pass, must give "stepping again from step 0" |
 | The audit's `DoctoredRecords` | The job had made no allreduce before its crash at 1 s, so there was none to doctor | A record that lacks a call must still pass the checker. Then one with a later crash is made |
+
+## The loop's tests
+
+Nobody else has checked these.
+
+- `a_spare_takes_no_late_array_back_to_an_older_checkpoint` demanded a refusal that was itself a bug. It now demands success from the disk's checkpoint, and still no value from the future.
+- `kept_records` also lets the newline of a parked stream pass for no record. It still may get no record of the file, and the job must still fail.

@@ -12,7 +12,7 @@ Real runs were on 32 cores at a load of 30 to 430.
 | 2.4 | Three of MPICH's tests are excused | They demand what neither MPI nor the promises do: that a free in an epoch is detected, and that a handler can clear a code. A put before such a free still arrived (one run) |
 | 2.5 | CI ran none of eight failing seeds | Already restored: they are plain tests in the simulator's `faults.rs` |
 | 2.6 | Linked tests were not expected to fail | **Listed:** three in the agents' `budget.rs`, a scan in `plans.rs`, and `calls_in_flight_exceed_the_shared_budget` (382 MiB for 256). `memory.sh` still asserts nothing: it needs guests, and none was run |
-| 3.11 | Getting past a flood takes signatures | **Listed,** with no test. Without them the kernel cannot tell a member's connect from a stranger's before it queues it |
+| 3.11 | Getting past a flood takes signatures | **Not reproduced,** so it stays a limit in the design. With signed packets dropped and listeners that overflowed, a job of two hosts still connected and finished. Without signatures the kernel cannot tell a member's connect from a stranger's before it queues it |
 | 3.25 | Each bad link costs its own 3 s | **Listed** with 4.7. To search sooner would take more needless detours. For processes with no descriptor, [see the fix](bugs/no-files-hide-a-way-round.md) |
 | 3.27 | The soft limit on files is lowered | **Listed:** `soft_limit_on_files_is_lowered` |
 | 4.1 | The replay test passes over trials' hellos | The old test was wrong (read). A hello that was kept from its listener is a first call, and nothing tells it from a late one. It took altering the traffic, which the promise excludes. A second use gets no answer, and a unit test holds that |
