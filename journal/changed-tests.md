@@ -69,7 +69,7 @@ and the case of `mpirun`'s deadlock got its checks of the status and the output 
 | The soak's mix | Seeds with every call have 29% for 39%, and new ones with windows 10% | As strict: the same oracles. Some indices now give other seeds |
 
 Two tests of test_faults.py cut a link between processes that have no descriptor left, and demanded an error though a third host could relay. The promise says otherwise.
-They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with the same limits. Nobody else has checked that.
+They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with the same limits.
 
 ## Staging that a slow machine broke
 
@@ -77,3 +77,50 @@ They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with
 |---|---|---|
 | `the_forecast_survives_a_crash_before_its_first_checkpoint` | On a slow machine its crash at 100 ms preceded the first pass. The forecast was exact, but the model had no cause to print "stepping again" | That crash stays, in a test that takes the library's line as the evidence of a recovery. A second crash, inside the first pass, must give "stepping again from step 0" |
 | The audit's `DoctoredRecords` | The job had made no allreduce before its crash at 1 s, so there was none to doctor | A record that lacks a call must still pass the checker. Then one with a later crash is made |
+
+## Changes since f18eb03a
+
+A model that wrote none of these changes judged them by reading, up to 3d3123d2. `test_faults.py` and `polling.rs` are judged from 9c28e122.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_get_from_a_target_that_computes_takes_under_a_millisecond` | A failed measurement is repeated up to 60 times if the job waited for cores | **Looser:** it reruns until it passes. The excuse needs only 0.5 to 25.5 ms, summed over all threads and 200 rounds, inside a get or not. Free cores may give that. Run `computing` with no repeats, or drop single gets by their own wait, quick or slow, and judge once |
+| `a_hundred_thousand_communicators_of_every_kind_leave_memory_level` | 300 s in all became any standard error in each 150 s | **Looser** in time, as strict in work and memory. Only the runner's two hours end a slowdown, or a hang that prints warnings. Restore the 300 s, or count only `round` lines and bound the total by the warm-up's pace and by processor time |
+| `polling.rs`: loops that fetch news | New since 9c28e122. It demanded no error for a minute, and now demands one at 15 s | **Looser** than its first form, as the cost of mending a hang. The README lists the needless error, but only the late one has a failing test. Keep the old assertion as expected to fail, and add one for stores beyond 60 s |
+| `polling.rs`: the rest | New loops under locks, and a bound for puts | As strict, and stricter |
+| `search_misses_the_way_round_two_racks` | Deleted, for unit tests in `detours.rs` | **Looser:** only simulated, with one sender. The real job still failed 3 runs of 18 under load. Keep it as a trial that must pass, and on crowded cores as a known issue |
+| `relay_with_few_files_fails_a_link_with_a_way_round` | Now `relay_with_few_files_is_slow`, which also demands 10 s | **Looser:** a failed job is still the expected failure, so the fix is held only in simulation, at half the size. Exit with 2 if the job fails |
+| `damage_on_libfabric_strands_a_message` | Deleted. A mock repeats one message | **Looser:** it holds the traced cause, but has no real damage, under which one job of 90 still crashed. Keep the script as a trial that must pass |
+| `spinning_provider_hangs_the_job` | Deleted. A mock spins in `fi_tsend` | **Looser:** the real spin was in `fi_cq_read`, which has its own guard, and 45 s became 300. Spin there too, and demand the 45 s |
+| `status_misses_a_slow_link_after_a_respawn` | Deleted. A test checks who is timed | **Looser:** no link is slow, and no verdict is checked. Keep the script as a trial that must pass |
+| `status_blames_a_rank_that_was_replaced` | Deleted. Any verdict but `STOPPED` passes, with "left out" | **Looser.** Slow rank 2 again, and demand `STRAGGLER: rank 2` |
+| `joined_launcher_outlasts_its_job` | Deleted. The new node has one rank, which is stopped | **Looser:** no rank is killed while stopped, and the 30 s went. Stop two, kill one, and demand the end within 30 s |
+| `assert_fails_only_after_a_cut` in `test_faults.py` | Back since 9c28e122, with four hosts in two halves | Rightly replaced: the old one demanded an error where a third host could relay. The limits and assertions are the same, and the old cut's two tests must pass again |
+| The audit's `due_status` | 137 for 0 after a kill in `MPI_Finalize` | Rightly replaced: nobody recovers from that death. Only one status passes, and a doctored record shows it |
+| `a_spare_takes_no_late_array_back_to_an_older_checkpoint`, `former_spare_lacks_a_first_value` | Success for a refusal. The case is deleted | Rightly replaced: the refusal was the bug. The disk must be read, and a value from the future still fails |
+| `a_wait_fails_in_time_if_the_forgotten_groups_frames_or_the_answer_are_stuck`, and the stuck message in `finalizing.rs` | The sender must fail too | Rightly replaced: its success was the bug |
+| `kept_records` in `rollback.c` | A newline passes for no record | As strict: the file has no newline, and the job must still fail with the same words |
+| The forecast's crash before its first checkpoint | Split in two | As strict: the crash at 100 ms keeps its digest, and the other must step again from 0 |
+| The audit's `DoctoredRecords` | A later crash if there is no call to doctor | As strict: only the staging repeats, and each record must pass the checker |
+| `muster_meets_a_neighbourhood_collective`, `libfabric_sends_to_the_programs_socket`, the parked stream | They now show what is left of those bugs | As strict: `mismatches.rs`, `libfabric.rs` and `streams.rs` have the old triggers. The muster's short block is only simulated |
+| The healed outage, the respawn on a full disk, half-written checkpoints, the unshared join directory | Each became a suite test, with a stand-in for its fault | Rightly replaced: a stopped launcher, a folder in the file's place, removed files and separate folders give the same cause |
+| Ten other deleted cases: a closed input, extended reals, two of `fork`, a lone restore, an idle spare, mpi4py, a pipeline, Rust's world, subscripts | Each became a suite test | Rightly replaced: each keeps its trigger, and must now pass |
+| `second_program_is_refused_under_respawn` | A suite test, and a new case for what is left | Rightly replaced: both programs must run |
+| The vote after outages, the muster against `MPI_Wait`, the port with no queue | Expected to fail before | Stricter: the same work and seeds must pass |
+| `two_faults`, `many_descriptors`, `other_build` | Back as trials, outside CI | As strict: two are unchanged, and the third demands both survivors and exact statuses |
+| `count_stalls`, `storm.c`, the 10,000 steps, `status_rule.rs`, `link_tests.rs`, `arrays.py`, two tests in `spares.rs`, Global Arrays | Excuses went, or demands were added | As strict, and stricter |
+| `released.f90`, `relieved.c`, `series.c`, `lock_order.c`, `careless_pass.rs`, `outages.rs`, two cases on busy cores | New cases, or shared code | As strict: the old cases keep their demands |
+
+The ten looser rows were restored afterwards. The reader has not seen these forms.
+
+| Test | Now |
+|---|---|
+| Quick gets | One measurement, of 100 gets of each kind. A get is left out, quick or slow, if the job waited over 0.5 ms for cores in it |
+| 100,000 communicators | Only `round` lines count as progress. A rank may use 300 s of processor time. Without its waits for cores, the job may take 300 s, or three times what the warm-up's pace gives |
+| `polling.rs` | The old assertion is expected to fail, and so is one for stores beyond 60 s |
+| Two racks | A known issue on a crowded core. Without the crowd, it is a trial that must pass |
+| The relay with few files | A failed job gives status 2 |
+| Damage on libfabric, and the slow link after a respawn | The old scripts are [trials](../tests/trials) that must pass. As before, the first demands only that each job ends |
+| The spinning provider | The mock also spins in `fi_cq_read`, and each job must end within 45 s |
+| The stopped rank that was replaced | Rank 2 must be named as the straggler. It is 100 ms late, where the old case had 10, so that it stands out on a busy machine |
+| The launcher that has joined | Two ranks are stopped and one is killed. The launcher must end within 30 s of the job |

@@ -13,5 +13,6 @@ Found by CI, twice, on a machine whose host took half of the processor time. One
 The test allows 16 bytes a communicator, which is 320,000 there. The new build had no link-time optimisation.
 
 **Fix.** The program prints a line every 500 communicators, and the job counts as hung if it prints none for 150 s (`Job::reporting_progress`). So a hang still fails within 300 s. The work and the limit on memory are unchanged.
+The program [bounds its own time](../changed-tests.md#changes-since-f18eb03a), so a slowdown fails too.
 
 **Test.** `a_hundred_thousand_communicators_of_every_kind_leave_memory_level`.

@@ -28,6 +28,9 @@ static void compute_for_4_s(int signal) {
         continue;
 }
 
+/* Whether this is rank 1, and has begun to send to another. */
+static bool is_due_to_spin;
+
 static __typeof__(fi_tsend) *real_send_tagged;
 static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, void *descriptor, fi_addr_t to,
                            uint64_t tag, void *context) {
@@ -36,7 +39,8 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
                       (has("damages_messages_to_others") && to > 1);
     if (has("crashes_between_nodes") && to > 1)
         abort();
-    while (has("spins") && to > 1 && !strcmp(getenv("PMI_RANK"), "1"))
+    is_due_to_spin |= strstr(getenv("FLAW"), "spins") && to > 1 && !strcmp(getenv("PMI_RANK"), "1");
+    while (is_due_to_spin && has("spins_in_a_send"))
         continue;
     static int sends;
     if (has("is_interrupted") && to > 1 && gettid() == getpid() && !strcmp(getenv("PMI_RANK"), "1") && ++sends == 10)
@@ -126,11 +130,20 @@ static int give_silent_descriptor(fid_t queue, int command, void *descriptor) {
     return 0;
 }
 
+static __typeof__(fi_cq_read) *real_read_or_spin;
+static ssize_t read_or_spin(struct fid_cq *queue, void *room, size_t most) {
+    for (volatile bool spins = is_due_to_spin; spins;)
+        continue;
+    return real_read_or_spin(queue, room, most);
+}
+
 static __typeof__(fi_cq_open) *real_open_queue;
 static int open_queue(struct fid_domain *domain, struct fi_cq_attr *attr, struct fid_cq **queue, void *context) {
     int code = real_open_queue(domain, attr, queue, context);
     if (!code && has("repeats_a_message"))
         PATCH((*queue)->ops, read, read_queue);
+    if (!code && has("spins_in_a_read"))
+        PATCH((*queue)->ops, read, read_or_spin);
     if (!code && has("wakes_nobody"))
         PATCH((*queue)->fid.ops, control, give_silent_descriptor);
     return code;

@@ -1,5 +1,6 @@
 /* Groups, and the communicators that are made from them. */
 #include "check.h"
+#include "core_waits.h"
 #include "held.h"
 #include <pthread.h>
 
@@ -169,13 +170,19 @@ static void make_and_free(int rounds) {
     MPI_Group_free(&world);
 }
 
-/* A leak of 16 bytes a communicator shows. */
+/* A leak of 16 bytes a communicator shows. The time may exceed its limit only by waits for cores, or if the warm-up was slow too. */
 static void churn(void) {
-    enum { COMMUNICATORS = 100000 };
-    make_and_free(1000);
+    enum { COMMUNICATORS = 100000, ROUNDS = COMMUNICATORS / 5, WARM_ROUNDS = 1000, LIMIT_S = 300 };
+    watch_core_waits();
+    double start = MPI_Wtime(), earlier_waits = seconds_without_a_core();
+    make_and_free(WARM_ROUNDS);
+    double expected_s = (MPI_Wtime() - start) * ROUNDS / WARM_ROUNDS;
     long bytes = held_bytes();
-    make_and_free(COMMUNICATORS / 5);
+    make_and_free(ROUNDS);
     CHECK(held_bytes() - bytes < 16 * COMMUNICATORS, "grew by %ld bytes", held_bytes() - bytes);
+    double own_s = MPI_Wtime() - start - (seconds_without_a_core() - earlier_waits);
+    CHECK(own_s < LIMIT_S || own_s < 3 * expected_s, "took %.0f s, for %.0f at the warm-up's pace", own_s, expected_s);
+    CHECK(clock() / CLOCKS_PER_SEC < LIMIT_S, "took %ld s of processor time", clock() / CLOCKS_PER_SEC);
 }
 
 int main(int argc, char **argv) {

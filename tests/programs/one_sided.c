@@ -1,9 +1,9 @@
 /* One-sided calls, on every flavour of window that may span nodes. */
 #define THREAD_LEVEL MPI_THREAD_MULTIPLE
 #include "check.h"
+#include "core_waits.h"
 
 #include <complex.h>
-#include <glob.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stddef.h>
@@ -302,59 +302,44 @@ static void flood(void) {
 
 enum { GETS = 100 };
 
-static double number_in(const char *path, const char *format) {
-    double number = 0;
-    FILE *file = fopen(path, "r");
-    if (file)
-        number = fscanf(file, format, &number) == 1 ? number : 0, fclose(file);
-    return number;
-}
+typedef struct {
+    int counted, quick;
+} Tally;
 
-/* How long the kernel has kept the job's threads waiting for a core, and the machine's host its average core. */
-static double seconds_without_a_core(void) {
-    glob_t threads;
-    double stolen_ticks = number_in("/proc/stat", "cpu %*s %*s %*s %*s %*s %*s %*s %lf");
-    double seconds = stolen_ticks / sysconf(_SC_CLK_TCK) / sysconf(_SC_NPROCESSORS_ONLN);
-    glob("/proc/self/task/*/schedstat", 0, NULL, &threads);
-    for (size_t i = 0; i < threads.gl_pathc; i++)
-        seconds += 1e-9 * number_in(threads.gl_pathv[i], "%*s %lf");
-    globfree(&threads);
-    MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_SUM, WORLD);
-    return seconds;
+/* With an argument, a get is left out if the job waited over so many microseconds for cores during it, be it quick or slow. */
+static void time_get(Tally *tally) {
+    long word;
+    double earlier_waits = seconds_without_a_core(), start = MPI_Wtime();
+    MPI_Get(&word, 1, MPI_LONG, size - 1, 0, 1, MPI_LONG, window);
+    MPI_Win_flush(size - 1, window);
+    bool is_quick = MPI_Wtime() - start < 1e-3;
+    bool had_cores = argument == 0 || seconds_without_a_core() - earlier_waits <= 1e-6 * argument;
+    if (had_cores && tally->counted < GETS)
+        tally->counted++, tally->quick += is_quick;
 }
 
 /* After each barrier the last rank computes until rank 0 has put the round's number. Most gets must take under a millisecond
- * meanwhile: both of those that come at once, and of those that find the target's service thread asleep. That needs free cores,
- * so this returns false if the job waited for one long enough to add half a millisecond to each get that it is short of. */
-static bool are_gets_quick(long first_round) {
-    int last = size - 1, quick[2] = {0, 0};
-    double earlier = seconds_without_a_core();
-    for (long round = first_round, word; round < first_round + 2 * GETS; round++) {
-        MPI_Barrier(WORLD);
-        while (rank == last && *(volatile long *)own != round) {}
-        if (rank != 0)
-            continue;
-        usleep(round % 2 ? 5000 : 50);
-        double start = MPI_Wtime();
-        MPI_Get(&word, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
-        MPI_Win_flush(last, window);
-        quick[round % 2] += MPI_Wtime() - start < 1e-3;
-        MPI_Put(&round, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
-        MPI_Win_flush(last, window);
-    }
-    double waited = seconds_without_a_core() - earlier;
-    int lacking = GETS / 2 + 1 - (quick[0] < quick[1] ? quick[0] : quick[1]);
-    bool are_quick = lacking <= 0, is_void = waited > lacking * 0.5e-3 && first_round / (2 * GETS) < argument;
-    CHECK(rank != 0 || are_quick || is_void, "%d and %d were quick, with %.3f s of waiting for cores", quick[0], quick[1], waited);
-    MPI_Bcast(&are_quick, 1, MPI_C_BOOL, 0, WORLD);
-    return are_quick;
-}
-
-/* The argument says how many measurements may be void for want of a free core. */
+ * meanwhile: both of those that come at once, and of those that find the target's service thread asleep. */
 static void computing(void) {
+    int last = size - 1;
+    Tally prompt = {0}, late = {0};
+    bool is_over = false;
     open_window(sizeof(long));
     MPI_Win_lock_all(0, window);
-    for (long round = 1; !are_gets_quick(round); round += 2 * GETS) {}
+    watch_core_waits();
+    for (long round = 1; !is_over; round++) {
+        MPI_Barrier(WORLD);
+        while (rank == last && *(volatile long *)own != round) {}
+        if (rank == 0) {
+            usleep(round % 2 ? 5000 : 50);
+            time_get(round % 2 ? &late : &prompt);
+            MPI_Put(&round, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
+            MPI_Win_flush(last, window);
+        }
+        is_over = prompt.counted == GETS && late.counted == GETS;
+        MPI_Allreduce(MPI_IN_PLACE, &is_over, 1, MPI_C_BOOL, MPI_LOR, WORLD);
+    }
+    CHECK(rank != 0 || (prompt.quick > GETS / 2 && late.quick > GETS / 2), "%d and %d were quick", prompt.quick, late.quick);
     MPI_Win_unlock_all(window);
     close_window();
 }

@@ -29,7 +29,7 @@ pub struct Job {
     /// Commands that limit the launcher, and so every rank.
     wrappers: Vec<String>,
     timeout: Duration,
-    /// Whether the timeout starts again if the job has written to its standard error meanwhile.
+    /// Whether the timeout starts again if the job has reported a round meanwhile.
     reports_progress: bool,
     manner: Manner,
 }
@@ -107,7 +107,12 @@ impl Job {
         Self { timeout, manner: Manner::OutOfTurn, ..self }
     }
 
-    /// For a job whose work may take any time on a slow machine, and which writes lines to its standard error as it gets on.
+    /// The job must end so soon after it has got its turn.
+    pub fn within(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// For a job that bounds its own time, and writes lines that start with `round ` to its standard error as it gets on.
     /// It counts as hung once those have stopped, within the usual time.
     pub fn reporting_progress(self) -> Self {
         Self { timeout: TIMEOUT / 2, reports_progress: true, ..self }
@@ -243,14 +248,15 @@ impl Job {
         command.env("LAUNCHED_S", UNIX_EPOCH.elapsed().unwrap().as_secs_f64().to_string());
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let mut child = command.spawn().expect("the launcher starts");
-        let mut seen_bytes = 0;
+        let mut seen_rounds = 0;
         let status = loop {
             let status = child.wait_timeout(self.timeout).expect("the launcher is our child");
-            let bytes = stderr.as_file().metadata().expect("the file is open").len();
-            if status.is_some() || !self.reports_progress || bytes == seen_bytes {
+            let said = fs::read(&stderr).expect("the file exists");
+            let rounds = said.split(|&byte| byte == b'\n').filter(|line| line.starts_with(b"round ")).count();
+            if status.is_some() || !self.reports_progress || rounds == seen_rounds {
                 break status;
             }
-            seen_bytes = bytes;
+            seen_rounds = rounds;
         };
         if status.is_none() {
             child.kill().and_then(|()| child.wait()).expect("the launcher is our child");

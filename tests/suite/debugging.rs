@@ -243,8 +243,9 @@ fn recovered_tidal(layout: &str, options: &str) -> Running {
 
 #[test]
 fn a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped() {
-    let screen = shoal("status", &recovered_tidal("2x2", "--spares 1 --fault pause:rank=1@1s"));
-    assert!(!screen.starts_with("STOPPED") && screen.contains("left out"), "{screen}");
+    let job = Program::test("straggling").job("").layout("3x2").options("--spares 1");
+    let screen = shoal("status", &job.start("the spare has stepped"));
+    assert!(screen.starts_with("STRAGGLER: rank 2 ") && screen.contains("left out"), "{screen}");
 }
 
 /// Their paths to each other would pass for the host's link.

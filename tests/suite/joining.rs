@@ -143,22 +143,30 @@ fn a_job_forgets_the_nodes_that_had_joined_an_earlier_one() {
 fn the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job() {
     let directory = tempfile::tempdir().unwrap();
     let job = by_way_of(Program::test("troubles").job("gated 1"), directory.path());
-    let first = job.clone().layout("3x1").out_of_turn(TIMEOUT).start("troubled");
+    let first = job.clone().layout("3x2").out_of_turn(TIMEOUT).start("troubled");
     let script = directory.path().join("script");
-    fs::write(&script, r#"echo $$ > "$0.pid"; exec "$@""#).unwrap();
+    fs::write(&script, r#"echo $$ > "$0.$PMI_RANK"; exec "$@""#).unwrap();
     let arguments = format!("{} {} gated 1", script.display(), Program::test("troubles").path().display());
-    let node = newcomer(by_way_of(Program::at("/bin/sh").job(&arguments), directory.path()), "1x1");
+    let node = newcomer(by_way_of(Program::at("/bin/sh").job(&arguments), directory.path()), "1x2");
     thread::scope(|scope| {
         let visitor = scope.spawn(|| node.options("--timeout 100").run());
         first.await_cue("have joined");
         // The node's own start-up ends a moment after the vote.
         thread::sleep(Duration::from_secs(3));
-        let pid = fs::read_to_string(script.with_extension("pid")).unwrap().trim().parse().unwrap();
-        kill_process(Pid::from_raw(pid).unwrap(), Signal::STOP).unwrap();
+        let pids = ["0", "1"].map(|rank| {
+            let text = fs::read_to_string(script.with_extension(rank)).unwrap();
+            Pid::from_raw(text.trim().parse().unwrap()).unwrap()
+        });
+        for pid in pids {
+            kill_process(pid, Signal::STOP).unwrap();
+        }
         first.await_cue("do not answer");
+        kill_process(pids[0], Signal::KILL).unwrap();
         let (status, printed) = first.end_with(Signal::USR2);
         assert!(status.success(), "{printed}");
+        let ended_at = Instant::now();
         let run = visitor.join().unwrap();
+        assert!(ended_at.elapsed() < Duration::from_secs(30), "{run}");
         assert!(run.status.success() && run.stderr.contains("only stopped ranks are left"), "{run}");
     });
 }

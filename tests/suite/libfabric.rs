@@ -1,6 +1,7 @@
 //! Jobs on libfabric's software providers, and the choice of transport. tests/rdma runs the same program on verbs.
 
 use std::process::Command;
+use std::time::Duration;
 
 use shoal_tests::{Job, Program, Run, built, repository};
 
@@ -206,8 +207,10 @@ fn a_message_that_the_provider_repeats_strands_no_other() {
 #[test]
 fn a_provider_that_spins_ends_its_rank_but_a_long_signal_handler_does_not() {
     let job = fabric("main_job", "ofi:tcp").layout("2x1");
-    let run = with_flaw(job.clone(), "spins").run();
-    assert!(!run.status.success() && run.stderr.contains("provider does not return"), "{run}");
+    for flaw in ["spins_in_a_send", "spins_in_a_read"] {
+        let run = with_flaw(job.clone(), flaw).within(Duration::from_secs(45)).run();
+        assert!(!run.status.success() && run.stderr.contains("provider does not return"), "{run}");
+    }
     with_flaw(job, "is_interrupted").run().assert_passed();
 }
 

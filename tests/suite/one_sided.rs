@@ -50,7 +50,7 @@ fn a_get_from_a_target_that_computes_takes_under_a_millisecond() {
     // The target's service thread needs a free core to wake so soon, and the machine may have other users.
     for layout in ["2x1", "1x2"] {
         Program::test("one_sided")
-            .job("computing 60")
+            .job("computing 500")
             .layout(layout)
             .place("block")
             .exclusive()

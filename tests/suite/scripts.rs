@@ -175,3 +175,21 @@ fn mended_bugs_of_the_launcher_stay_mended() {
     passes(4, "tests/trials/crashed_ranks_wrapper_is_killed_with_status_0/run build/prefix");
     passes(4, "tests/trials/handled_sigterm_ends_all_later_waits_for_spares/run build/prefix");
 }
+
+#[test]
+#[ignore = "it needs root, and its 30 jobs take minutes; run `make trials`"]
+fn jobs_on_libfabric_end_after_loss_and_damage() {
+    passes(13, "tests/trials/damage_on_libfabric_strands_a_message/run build/prefix");
+}
+
+#[test]
+#[ignore = "it needs root, and a quiet machine to time links; run `make trials`"]
+fn status_names_a_slow_link_after_a_respawn() {
+    passes(usize::MAX, "tests/trials/status_misses_a_slow_link_after_a_respawn/run build/prefix");
+}
+
+#[test]
+#[ignore = "its 64 nodes need a quiet machine; run `make trials`"]
+fn two_racks_that_lose_each_other_go_by_way_of_a_small_third() {
+    passes(usize::MAX, "CONTROL=1 tests/known/search_misses_the_way_round_two_racks/run build/prefix");
+}

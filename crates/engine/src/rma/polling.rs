@@ -193,11 +193,31 @@ mod tests {
     }
 
     #[test]
-    fn a_loop_that_puts_and_flushes_does_not_hang() {
+    #[should_panic = "the error is needless"]
+    fn loops_that_fetch_news_are_not_waiting() {
+        for period_ms in [1, 1000, 5000] {
+            let calls = |ms| vec![Sync, Fetch(u64::MAX), Fetch(ms), Completion, Sync];
+            assert_eq!(verdict(period_ms, calls), None, "the error is needless");
+        }
+    }
+
+    /// The second of its first hour in which a loop of puts and flushes is found to be waiting.
+    fn verdict_on_puts() -> Option<u64> {
         let mut polling = Polling::default();
         let mut is_waiting =
             |s| [Store, Completion].into_iter().any(|it| polling.note(it, Duration::from_secs(s)));
-        assert_eq!((0..3600).find(|&s| is_waiting(s)), Some(60));
+        (0..3600).find(|&s| is_waiting(s))
+    }
+
+    #[test]
+    fn a_loop_that_puts_and_flushes_does_not_hang() {
+        assert_eq!(verdict_on_puts(), Some(60));
+    }
+
+    #[test]
+    #[should_panic = "the error is needless"]
+    fn a_loop_that_stores_for_over_a_minute_is_not_waiting() {
+        assert_eq!(verdict_on_puts(), None, "the error is needless");
     }
 
     #[test]
