@@ -459,10 +459,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 // A test, or a check that is getting nowhere may have the last socket.
                 let streams = self.detours.streams();
                 let (is_pressing, test_time) = (purpose.tested().is_none(), self.detours.test_time());
-                if self
-                    .oldest_test()
-                    .is_some_and(|(_, it)| is_pressing || started_at >= it.started_at + test_time)
+                if let Some((_, test)) = self.oldest_test()
+                    && (is_pressing || started_at >= test.started_at + test_time)
                 {
+                    let ousted = test.purpose.tested().filter(|_| is_pressing);
+                    self.link_tests.without_socket.extend(ousted);
                     self.end_oldest_attempt();
                 }
                 self.end_attempts(|it| {
@@ -477,6 +478,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 }
                 // A connection makes way for the next attempt.
                 self.retire_up_to(1);
+                self.link_tests.without_socket.extend(purpose.tested());
                 false
             }
             Err(_) => {

@@ -85,6 +85,8 @@ pub(super) struct LinkTests {
     looked_at: Duration,
     /// The peers of the trials that have been cut short since then, or could not begin.
     void_trials: Vec<Process>,
+    /// The peers of those that have found the process's last socket taken, or have had to give it up.
+    pub without_socket: Vec<Process>,
 }
 
 /// Times are the process's running time.
@@ -128,6 +130,16 @@ impl Doubt {
         })
     }
 
+    /// Counts one more try of a calm trial that had no socket, and returns its turn. Checks come as often as those trials, so
+    /// they could take the socket from every one, and a healthy link would seem to need a way round.
+    fn repeat_calm_trial(&mut self) -> Option<usize> {
+        (self.seen.trials <= CALM_TESTS).then(|| {
+            self.trials = self.trials.saturating_add(1);
+            // The third turn is signed, which takes a new socket.
+            usize::from(self.seen.trials - 1) % 2
+        })
+    }
+
     fn is_proven(&self, least_trials: u8) -> bool {
         self.age >= LINK_TIMEOUT && self.trials >= least_trials && self.tried_at.is_some()
     }
@@ -147,7 +159,7 @@ impl LinkTests {
 impl<L: Link, C: Clock> Channels<L, C> {
     /// See [`Transport::test_links`](shoal_engine::Transport::test_links).
     pub fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
-        let (now, LinkTests { awaited, looked_at, void_trials }) =
+        let (now, LinkTests { awaited, looked_at, void_trials, without_socket }) =
             (self.cx.clock.now(), std::mem::take(&mut self.link_tests));
         let step = now.saturating_sub(looked_at).min(LONGEST_TEST_GAP);
         let look = |&peer: &Process| {
@@ -172,7 +184,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && allowance > 0
                 && self.has_room_for_test()
                 && let Some(turn) =
-                    self.cx.tests(*peer).claim(now, doubt.is_some_and(|it| it.needs_own_trial()))
+                    self.cx.tests(*peer).claim(now, doubt.is_some_and(|it| it.needs_own_trial())).or_else(
+                        || doubt.as_mut().filter(|_| without_socket.contains(peer))?.repeat_calm_trial(),
+                    )
             {
                 allowance -= 1;
                 if !self.begin_test(*peer, turn) {

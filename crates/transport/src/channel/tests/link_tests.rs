@@ -108,3 +108,32 @@ fn nor_is_one_whose_only_way_round_the_agents_name_late() {
         assert_eq!(job.wait_for(&[1], ms(20_000)), None, "seed {seed}");
     }
 }
+
+/// Member 0 has one socket, and waits for member 1 for `time`. Then their link is cut, with no way round.
+fn assert_one_socket_finds_a_cut(mut job: Job, time: Duration) {
+    job.world().hosts[0].files = Some(1);
+    assert_eq!(job.wait_for(&[1], time), None);
+    job.world().bad_links.extend([[0, 1], [0, 3], [2, 1], [2, 3]].map(|way| (way, None)));
+    let found = job.wait_for(&[1], MINUTE).expect("the cut is found").0;
+    assert!(found <= ms(10_000), "found late: {found:?} after a cut at {time:?}");
+}
+
+#[test]
+fn checks_that_take_the_only_socket_do_not_put_off_the_verdict() {
+    for seed in seeds(48) {
+        let job = Job::new(4, Weather::FINE, seed);
+        // Only member 2 answers checks.
+        job.world().hosts[1].files = Some(0);
+        job.world().hosts[3].files = Some(0);
+        assert_one_socket_finds_a_cut(job, ms(20_000 + 100 * (seed % 48)));
+    }
+}
+
+/// A known issue: once a way round has been needed, a verdict takes more trials than one socket can make in time.
+#[test]
+#[should_panic(expected = "found late")]
+fn one_socket_finds_in_time_that_the_way_round_is_cut_too() {
+    let job = Job::new(4, Weather::FINE, 0);
+    job.world().bad_links.extend([([0, 1], None)]);
+    assert_one_socket_finds_a_cut(job, ms(20_000));
+}
