@@ -191,6 +191,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [The checkpoint was removed though the launcher had lost the result](bugs/checkpoint_is_deleted_though_the_launcher_lost_the_result.md)
+- [Checks took the only socket from the tests of a link](bugs/checks-starve-the-tests-of-a-link.md)
 - [The child of a rank that was left out changed a shared window](bugs/child_of_a_left_out_rank_spoils_a_window.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [The test of 100,000 communicators failed on a slow machine](bugs/churn-test-ran-out-of-time.md)
@@ -488,6 +489,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [mpi4py's `sendrecv` crashed a survivor](bugs/python-sendrecv.md)
 - [mpi4py's lower-case `allreduce` hung the survivors of a crash](bugs/python_allreduce_hangs_after_a_crash.md)
 - [`Revoke` missed mpi4py's lower-case reductions on an intercommunicator](bugs/python_allreduce_on_an_intercomm_misses_revoke.md)
+- [Python's `commit` missed a dropped array that had been protected while empty](bugs/python_commit_misses_a_series_that_began_empty.md)
 - [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
 - [Python's `commit` called an empty array dropped](bugs/python_commit_refuses_an_empty_array.md)
 - [Python's `wait` ended the job on a full disk](bugs/python_wait_ends_the_job_on_a_full_disk.md)
@@ -637,6 +639,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [On a full disk, a stalled deletion removed the survivors' file](bugs/stalled-deletion.md)
 - [A survivor read on in its standard input](bugs/standard_input_is_not_parked_by_a_recovery.md)
 - [With libfabric, `MPI_Init` could free the environment under another thread](bugs/start-up-frees-the-environment.md)
+- [Rank 0 kept buffers from measuring the links](bugs/start-up-keeps-its-buffers.md)
 - [`MPI_Init` crashed a thread that had 32 KiB of stack](bugs/start-up-overflows-a-small-stack.md)
 - [A job that shares its core with others can be starved](bugs/starved-transposes.md)
 - [A profiler in a static library did not see Fortran's calls](bugs/static-profiler-misses-fortran-calls.md)
