@@ -159,6 +159,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An outage inside an agree costs the ranks that do not repeat it](bugs/agree-split-by-an-outage.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
+- [With `mpi_f08`, an allocatable array of `real(10)` is summed as `real(16)` again](bugs/allocatable_extended_reals_are_summed_as_quads.md)
 - [`MPI_Alltoallv` matched `MPI_Alltoallw`](bugs/alltoallv_matches_alltoallw.md)
 - [Another thread's call turned off the check for a freed copy](bugs/another-threads-call-turns-off-the-copy-check.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
@@ -303,6 +304,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`fork` deadlocked with a thread that made a window under the program's own fork-safe mutex](bugs/fork_deadlocks_with_a_programs_atfork_lock.md)
 - [A forked child died of SIGSEGV if the rank had no free descriptor](bugs/forked_child_crashes_without_a_free_file.md)
 - [A former spare could not go back to the disk](bugs/former_spare_lacks_a_first_value.md)
+- [The launcher kills a former spare's wrapper as it saves files, says nothing, and gives status 0](bugs/former_spares_wrapper_is_killed_with_status_0.md)
 - [The Fortran library aborted if it had no memory for a section's copy](bugs/fortran-copy-without-memory-aborts.md)
 - [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
 - [A Fortran file name kept its leading blanks](bugs/fortran-file-name-keeps-leading-blanks.md)
@@ -421,6 +423,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A machine that was not upgraded was called absent](bugs/machine-of-another-build-was-called-absent.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
+- [With `mpi_f08`, a right sum of an allocatable `real(16)` ends the job (a regression)](bugs/matched_sum_of_allocatable_quads_is_refused.md)
 - [Two living ranks could not exchange messages after a collective had failed for a pause](bugs/messages-after-a-pause.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
@@ -492,6 +495,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Python's `commit` missed a dropped array that had been protected while empty](bugs/python_commit_misses_a_series_that_began_empty.md)
 - [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
 - [Python's `commit` called an empty array dropped](bugs/python_commit_refuses_an_empty_array.md)
+- [Python's `commit` calls an empty array dropped if its name is a variable (a regression)](bugs/python_commit_refuses_an_empty_array_named_at_run_time.md)
 - [Python's `wait` ended the job on a full disk](bugs/python_wait_ends_the_job_on_a_full_disk.md)
 - [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
@@ -514,6 +518,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
 - [A recovery dropped what Fortran had read ahead of a pipe](bugs/recovery_drops_fortrans_buffered_input.md)
+- [A recovery moved the writes of a stream by a gigabyte](bugs/recovery_parks_a_stream_that_grew_its_own_file.md)
 - [A nonblocking collective write that was refused blocked](bugs/refused-iwrite-all-blocks.md)
 - [A relative seek undid another thread's write](bugs/relative-seek.md)
 - [A relay with few files failed a link with a way round](bugs/relay-with-few-files.md)
@@ -541,6 +546,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A respawn renamed the file that a living rank was writing](bugs/respawn_renames_a_log_in_use.md)
 - [A respawned rank ran an edited Python script](bugs/respawn_runs_an_edited_python_script.md)
 - [A respawn emptied the log of the rank that it replaced](bugs/respawn_truncates_the_log_of_the_rank_it_replaces.md)
+- [`--respawn` never replaces a rank whose inner wrapper is stopped with it](bugs/respawn_waits_for_a_stopped_inner_wrapper.md)
 - [A process that was respawned during an outage gave up](bugs/respawned-process-gave-up-in-an-outage.md)
 - [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
@@ -598,6 +604,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The handler of SIGPIPE was visible after `MPI_Finalize`](bugs/sigpipe_handler_is_not_hidden.md)
 - [SIGTERM ended idle spares though the program handled it](bugs/sigterm-killed-idle-spares.md)
 - [SIGTERM did not end the loop's wait for spares](bugs/sigterm_does_not_end_the_wait_for_spares.md)
+- [SIGTERM does not end the wait for spares if the missing node fell silent](bugs/sigterm_leaves_the_wait_for_a_silent_nodes_spare.md)
 - [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [`MPI_Sizeof` gave a piece of the data as the size](bugs/sizeof-without-interface-gives-garbage.md)
@@ -712,6 +719,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A `--report` that could not be written was found only at the end](bugs/unwritable-report-was-found-last.md)
 - [A job whose spares could replace nobody started without a word](bugs/useless_spares_are_found_at_the_first_crash.md)
 - [A program that used only a library's module did not link](bugs/user_of_a_fortran_library_does_not_link.md)
+- [Vacancies took most of the trace](bugs/vacancies_take_most_of_the_trace.md)
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
 - [The plug-in refused valid scalar subscripts, and substrings of constants](bugs/valid_subscripts_do_not_compile.md)

@@ -6,8 +6,7 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cause.** Any change to a file that was open for writing too counted as the program's own.
 
-**Fix.** A file that has grown counts as input while the program's place is within its old size.
+**Tried, and undone.** A file that had grown counted as input while the program's place was within its old size. That [damaged the files of valid programs](recovery_parks_a_stream_that_grew_its_own_file.md),
+which is worse, since this model breaks a stated rule. An input that is opened for reading only is parked.
 
-**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/streams.rs).
-
-**Cost.** None. A place beyond the old size cannot be told from that of a log which several ranks append to, so such an input should be opened for reading only.
+**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/streams.rs) is expected to fail.

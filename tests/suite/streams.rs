@@ -175,6 +175,7 @@ fn a_unit_with_stream_access_may_be_read_at_its_first_position() {
 }
 
 #[test]
+#[should_panic(expected = "ended with exit status: 0")]
 fn an_input_that_another_program_appends_to_is_not_taken_for_output() {
     assert_failed(&read_sources(&sources_in_fortran(), "exec $0 13"), "a read has found nothing");
 }
@@ -209,4 +210,12 @@ fn a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_writ
     let run =
         site.job("SHOAL_CHECKPOINT_INTERVAL=1h", &Program::at("/bin/bash"), "script").layout("1x1").run();
     assert!(run.status.success(), "{run}");
+}
+
+#[test]
+fn a_recovery_leaves_a_stream_that_has_grown_its_own_file_in_place() {
+    let site = Site::new();
+    let run = run(&site, &Program::test("progress_file"), "crash");
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    assert_eq!(site.path("progress").metadata().unwrap().len(), "has done step 30\n".len() as u64, "{run}");
 }

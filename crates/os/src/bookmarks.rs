@@ -20,7 +20,6 @@ const ROOM_TO_GROW_BYTES: i64 = 1 << 30;
 
 unsafe extern "C" {
     fn __fbufsize(stream: *mut libc::FILE) -> usize;
-    fn __freading(stream: *mut libc::FILE) -> libc::c_int;
 }
 
 /// The streams and units from before the loop.
@@ -64,9 +63,8 @@ impl Bookmarks {
         // The program may have kept what a failed pass has read from no known place.
         self.parked.retain(|parked| parked.is_tripped() || parked.is_in_place(&files));
         for file in files {
-            if let Some((offset, is_grown_by_others)) = self.place_if_only_read(&file) {
-                let gap_bytes =
-                    if is_grown_by_others || !file.is_writable() { ROOM_TO_GROW_BYTES } else { 1 };
+            if let Some(offset) = self.place_if_only_read(&file) {
+                let gap_bytes = if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
                 self.parked.extend(Parked::new(file, offset, gap_bytes)?);
             }
         }
@@ -76,19 +74,14 @@ impl Bookmarks {
         Ok(())
     }
 
-    /// Also says whether another program is making the file grow.
-    fn place_if_only_read(&self, file: &OpenFile) -> Option<(i64, bool)> {
+    fn place_if_only_read(&self, file: &OpenFile) -> Option<i64> {
         let (old, start) = self.starts.iter().find(|(old, _)| is_same(old, file))?;
         let offset = tell_if_watchable(file)?;
-        // SAFETY: the stream is lent.
-        let is_writing = ask_stream(file, |stream| unsafe { __freading(stream) }) == Some(0);
-        let is_grown_by_others = !is_writing && offset <= old.bytes && old.bytes < file.bytes;
-        let is_written = !is_grown_by_others && (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
+        let is_written = (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
         // One that stands at its end may be about to be written, and parking would then damage its file.
         let is_output = is_written || offset == file.bytes;
         let is_parked = self.parked.iter().any(|parked| is_same(&parked.file, file));
-        (offset != *start && !is_parked && !(is_output && file.is_writable()))
-            .then_some((offset, is_grown_by_others))
+        (offset != *start && !is_parked && !(is_output && file.is_writable())).then_some(offset)
     }
 
     /// What the program must do about one that is parked.
