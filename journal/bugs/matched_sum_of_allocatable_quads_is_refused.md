@@ -4,7 +4,7 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Symptom.** The program sums an allocatable `real(16)` by the datatype of `MPI_Type_match_size`. The file also has a `real(10)` that MPI never sees. The job ends with "an operand may have another format of 16 bytes".
 
-**Promise.** P59, P158, and rule 2 of BUGS.md. The changelog gives a step only for `mpif.h`.
+**Promise.** P59 and P158. The changelog gives a step only for `mpif.h`.
 
 **Cause** (read). Since ee517888, any whole allocatable buffer costs its file the C descriptors (`suits_c_descriptors`). `note_unseen_kinds` (fortran/plugin/src/tree.rs) then marks every kind that the file has, and the file also gets `matches_extended`. Either puts the datatype in doubt.
 

@@ -4,7 +4,7 @@ Found by a model that wrote none of the code. It is open, and [its test](../../t
 
 **Symptom.** After `protect(**{name: numpy.empty(0)})`, the first `commit()` raises "the program has dropped the array", and the job fails. `protect(levels=numpy.empty(0))` works.
 
-**Promise.** P108 (a count of 0), and rule 2 of BUGS.md. The changelog excepts an array that "was made in the call". Its step, to protect `None`, works.
+**Promise.** P108 (a count of 0). The changelog excepts an array that "was made in the call". Its step, to protect `None`, works.
 
 **Cause** (read). `protect` (mpi/python/shoal_checkpoint.py) counts references to tell whether the program holds the array. The call's own temporary dictionary is one more, and is gone by the commit.
 

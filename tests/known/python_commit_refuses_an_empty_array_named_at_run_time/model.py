@@ -4,7 +4,7 @@ import os
 
 import numpy
 from mpi4py import MPI
-from shoal_checkpoint import commit, protect, run_resilient
+from shoal_checkpoint import commit, protect, run_resilient  # type: ignore[import-not-found]
 
 NAMES = ["levels", "currents"]
 
