@@ -21,7 +21,7 @@ Each was read again. No code was tried for any of them this time.
 |---|---|
 | An invalid call fails a slower rank's valid call before it | An error that carries the number of its call, and a closed communicator that still finishes earlier ones |
 | Nothing at run time checks that a node's ranks claim equal staging | Telling that from a mismatch of calls, which has its own error. The checker proves it of plans, and the simulator gives unequal claims different memory |
-| About 40,000 persistent collectives run out of mappings | One mapping for many shadows |
+| Tens of thousands of persistent collectives run out of mappings | One mapping for many shadows. Measured on two ranks of a node: a small sum takes one mapping, and 35,000 ran with no error. The kernel's limit is in the manual |
 | An agent blocks in the allocator | [It has never been reproduced](bugs/suspicions-launcher.md) |
 | `MPI_Comm_create_group` against a neighbourhood collective, by way of a third rank | [A probe that follows the chain](bugs/crossed-calls.md) |
 | Errors that are late with tens of thousands of agreements, communicators or exchanges, and creations that outlast the tables of past calls | Work for each that does not grow with the rest, and tables without bounds |

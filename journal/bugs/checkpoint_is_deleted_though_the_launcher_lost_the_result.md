@@ -13,4 +13,4 @@ The first version took an unread reply for a refusal under `shoal srun`, and so 
 
 **Cost.** With checkpoints on disk, `MPI_Finalize` waits for a reader that has stalled.
 
-**Still open.** [Under `srun`](../../tests/known/srun_loses_the_result_and_the_checkpoint) and other launchers, no receipt can come back to a rank.
+No receipt can come back under `srun`. [A later fix](job-fails-after-removing-its-checkpoint.md) covers that.

@@ -367,6 +367,55 @@ fn the_checkpoint_stays_if_the_launcher_cannot_write_the_result() {
 }
 
 #[test]
+fn the_checkpoint_stays_if_the_result_is_lost_behind_srun() {
+    let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
+    let cluster = repository().join("tests/slurm/cluster.sh");
+    let job = format!(
+        "env SHOAL_CHECKPOINT_DIR=saved {} srun {} late_result",
+        shoal.display(),
+        program.path().display()
+    );
+    site.shell(&format!(
+        "! {} salloc --quiet -n 2 {job} > /dev/full && ls saved/run-*/*/confirmed",
+        cluster.display()
+    ));
+}
+
+fn job_of_last_words(wrapper: &str) -> String {
+    let (program, shoal) = (Program::test("last_words"), built("prefix/bin/shoal", "make"));
+    format!(
+        "SHOAL_CHECKPOINT_INTERVAL=1ns SHOAL_CHECKPOINT_DIR='sa ved' {} run -n 2 -- {wrapper} {}",
+        shoal.display(),
+        program.path().display()
+    )
+}
+
+#[test]
+fn a_job_that_fails_after_finalizing_can_be_resumed() {
+    let job = job_of_last_words("");
+    let filtered = job_of_last_words("sh -c '$0 | sort'") + " > /dev/full";
+    for failing in
+        [format!("ENDING=fail {job}"), format!("ENDING=crash {job}"), format!("{job} > /dev/full"), filtered]
+    {
+        let site = Site::new();
+        // The second has no checkpoint but the first's.
+        site.shell(&format!("! {failing} && ! SHOAL_RESUME=on {failing}"));
+        site.shell(&format!(
+            "SHOAL_RESUME=on {job} 2> errors && [ $(grep -cx resumed errors) = 2 ] && rmdir 'sa ved'"
+        ));
+    }
+}
+
+#[test]
+fn the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished() {
+    let site = Site::new();
+    let job = job_of_last_words("sh -c '$0 && $0 && sleep 1 && exit 3'");
+    site.shell(&format!(
+        "SHOAL_RESUME=on {job} 2> errors; [ $? = 3 ] && ! grep -x resumed errors && rmdir 'sa ved'"
+    ));
+}
+
+#[test]
 fn a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk() {
     let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
     let job = format!("{} run -n 2 -- {} long_result", shoal.display(), program.path().display());

@@ -82,6 +82,17 @@ fn an_abort_fails_the_job_even_if_a_wrapper_hides_each_status() {
 }
 
 #[test]
+fn a_wrapper_may_use_the_descriptors_that_a_shell_leaves_to_it() {
+    let wrapper = Program::at(shoal_tests::repository().join("tests/programs/scripted_files.sh"));
+    let job = || wrapper.job(&Program::test("last_words").path().display().to_string());
+    let run =
+        job().env("ENDING", "fail").run_under_slurm("salloc --quiet --ntasks=2 build/prefix/bin/shoal srun");
+    assert_eq!((run.status.code(), &*run.stdout), (Some(1), "result\nresult\n"), "{run}");
+    let run = job().layout("2x1").options("--latency 1us").run();
+    assert_eq!((run.status.code(), &*run.stdout), (Some(0), "result\nresult\n"), "{run}");
+}
+
+#[test]
 fn srun_without_pmi_is_refused_unless_each_task_asks_to_be_a_job() {
     let job = Program::test("collectives").job("ragged 100");
     let run = job.run_under_slurm("srun --mpi=none --nodes=2 --ntasks=2");

@@ -6,6 +6,7 @@
 //!                           confirmed      made once the files are counted. Only then does the checkpoint exist
 //!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
 //!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
+//! finished-JOB                             the same folder once all have, until the launcher knows the job's status
 //! ```
 //!
 //! No name is used twice, and no file is rewritten. So a rank that wakes after the job has left it out can only add what is true.
@@ -26,6 +27,7 @@ use crate::{announce, draw_id};
 
 const CONFIRMED: &str = "confirmed";
 const COUNTING: &str = "counting-";
+const FINISHED: &str = "finished-";
 const RECORD: &str = "job";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
@@ -222,6 +224,30 @@ impl Disk {
         self.labels(run)?.into_iter().try_for_each(|label| self.remove(label))?;
         let folder = self.run_folder(run);
         ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
+    }
+
+    /// Hides the run from later programs, and has it removed. Shoal's launchers do that only if the job succeeds.
+    pub fn retire_run(&self, run: u64) -> Result {
+        let (folder, hidden) = (self.run_folder(run), self.retired_folder(run));
+        let retired = fs::rename(&folder, &hidden).and_then(|()| sync(&self.0)).and_then(|()| {
+            let is_taken = shoal::progress::ending::bequeath(&hidden, &run_name(run).to_string_lossy());
+            if is_taken { Ok(()) } else { fs::remove_dir_all(&hidden) }
+        });
+        ignoring(io::ErrorKind::NotFound, retired).map_err(cannot("remove", &folder))
+    }
+
+    fn retired_folder(&self, run: u64) -> PathBuf {
+        self.0.join(format!("{FINISHED}{run:016x}"))
+    }
+
+    /// Those of a script's earlier program, or of a launcher that was killed.
+    pub fn remove_retired(&self) -> Result {
+        let runs = list(&self.0)?
+            .into_iter()
+            .filter_map(|it| u64::from_str_radix(it.strip_prefix(FINISHED)?, 16).ok());
+        runs.map(|run| self.retired_folder(run)).try_for_each(|folder| {
+            ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
+        })
     }
 
     fn unfinalized(&self, Label { run, pass, .. }: Label) -> PathBuf {

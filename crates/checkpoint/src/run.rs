@@ -82,7 +82,7 @@ impl Run {
                 let mut older = disk.labels(origin.run)?.into_iter().filter(|label| *label < origin);
                 older.try_for_each(|label| disk.remove(label))
             }
-            _ => self.remove_origin(),
+            _ => self.remove_origin(Disk::remove_run),
         }
     }
 
@@ -92,24 +92,24 @@ impl Run {
     }
 
     /// Also removes the folders of jobs that started from the same checkpoint, and saved none.
-    fn remove_origin(&self) -> Result {
+    fn remove_origin(&self, remove: fn(&Disk, u64) -> Result) -> Result {
         let (disk, Some(origin)) = (&self.disk, self.idle_origin()) else { return Ok(()) };
         // Only the origin's record says that its own origin is outdated.
         let older = disk.record(origin.run)?.and_then(|record| record.origin);
-        Self { disk: disk.clone(), id: origin.run, origin: older }.remove_origin()?;
+        Self { disk: disk.clone(), id: origin.run, origin: older }.remove_origin(remove)?;
         for run in disk.runs()?.into_iter().filter(|&run| run != self.id) {
             let is_related =
                 run == origin.run || disk.record(run)?.is_some_and(|it| it.origin == self.origin);
             let has_gone_on = |label: &Label| *label > origin && disk.has(*label).unwrap_or(true);
             if is_related && !disk.is_in_use(run) && !disk.labels(run)?.iter().any(has_gone_on) {
-                disk.remove_run(run)?;
+                remove(disk, run)?;
             }
         }
         Ok(())
     }
 
-    /// For a job that has succeeded.
+    /// For a job whose ranks have all finalized.
     pub fn remove(&self) -> Result {
-        self.remove_origin().and(self.disk.remove_run(self.id))
+        self.remove_origin(Disk::retire_run).and(self.disk.retire_run(self.id))
     }
 }

@@ -120,7 +120,7 @@ impl Saver {
         let build = program::build();
         let (origin, latest) = if any_founder {
             let origin = choose_origin(&self.disk, self.resume)?;
-            if let Err(error) = self.disk.remove_half_written() {
+            if let Err(error) = self.disk.remove_retired().and(self.disk.remove_half_written()) {
                 announce(format_args!("{error}"));
             }
             let begun = Run { origin, ..self.run() }.begin(build);

@@ -179,3 +179,6 @@ pub const PARTING: Duration = Duration::from_secs(2);
 
 /// After this long, a proxy says that it stays only to tell other machines of its ranks' deaths.
 pub const UNHEARD_NOTICE: Duration = Duration::from_secs(5);
+
+/// A shell leaves the descriptors below this to its script, so a wrapper may replace them.
+pub const FIRST_UNSCRIPTED_FILE: i32 = 10;

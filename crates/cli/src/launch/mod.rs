@@ -33,6 +33,7 @@ mod program;
 mod proxies;
 mod proxy;
 mod rank_table;
+mod relics;
 mod signals;
 mod site;
 mod step;
@@ -121,6 +122,10 @@ impl Job {
         let is_needed =
             self.link != Conditions::default() || self.faults.iter().any(Fault::needs_emulated_network);
         let names: Vec<_> = self.site.own.iter().map(|&node| self.site.names[node].clone()).collect();
-        is_needed.then(|| EmulatedNetwork::create(&names, self.link)).transpose()
+        let create = || {
+            let network = EmulatedNetwork::create(&names, self.link)?;
+            EmulatedNetwork::open(rustix::io::fcntl_dupfd_cloexec(network, limits::FIRST_UNSCRIPTED_FILE)?)
+        };
+        is_needed.then(create).transpose()
     }
 }

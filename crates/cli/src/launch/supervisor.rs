@@ -26,6 +26,7 @@ use super::limits::{
 use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
+use super::relics::Relic;
 use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
 use super::{Job, signals};
 
@@ -103,6 +104,7 @@ pub struct Supervisor<'job> {
     /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
+    relics: Vec<Relic>,
     /// The signals that have ended something which a rank had left behind. A script may do that to a helper on purpose.
     fatal_signals: BTreeSet<i32>,
     /// The signals to the job that a rank cannot answer for, since it had ended.
@@ -161,6 +163,7 @@ impl<'job> Supervisor<'job> {
             pace: None,
             loss: None,
             has_lost_reader: false,
+            relics: Vec::new(),
             fatal_signals: BTreeSet::new(),
             late_signals: BTreeSet::new(),
             signals: BTreeSet::new(),
@@ -332,6 +335,8 @@ impl<'job> Supervisor<'job> {
                 0 => self.loss.unwrap_or(0),
                 status => status,
             };
+        self.relics.drain(..).for_each(|relic| relic.settle(status, self.loss.is_some()));
+        self.flush(events, inbox);
         self.tree.part();
         status
     }
@@ -477,6 +482,7 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
+            Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {
                 // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.

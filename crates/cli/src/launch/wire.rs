@@ -11,6 +11,7 @@ use shoal_plan::{Node, Rank};
 
 use super::Program;
 use super::ledger::Process;
+use super::relics::Relic;
 
 /// Keys and values of the PMI store.
 pub type Pairs = Vec<(String, String)>;
@@ -124,6 +125,7 @@ pub enum Statement {
     Recovered(Vec<Range<Process>>),
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
+    Bequeathed(Relic),
     Aborted {
         code: i32,
         /// Given only by the rank that has begun the abort, and only if it was sure to be a member.

@@ -96,9 +96,9 @@ impl Client {
         let _ = self.tell(request);
     }
 
-    pub(super) fn flush(&mut self) -> Result<(), Error> {
+    pub(super) fn await_receipt(&mut self, request: &str) -> Result<(), Error> {
         self.deadline = Instant::now() + crate::limits::FLUSH;
-        self.tell("flush")?;
+        self.tell(request)?;
         loop {
             match self.expect("flush_ack") {
                 // Nobody has read the reply to a `finalize` that was only a notice.

@@ -12,6 +12,7 @@ use shoal_pmi::pmi1::{Action, Loss, Server};
 
 use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
+use crate::launch::relics::Relic;
 use crate::launch::wire::{Ending, Statement};
 
 pub struct Session {
@@ -146,6 +147,13 @@ impl Session {
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
                 Action::Flush => requests.push(Request::Flush),
+                Action::Bequeath(path, former_name) => {
+                    // A rank in a container may have other paths.
+                    let is_seen = path.exists();
+                    self.give_receipt(is_seen);
+                    let relic = Relic { path: path.into(), former_name, is_wrapped: self.wrapped.is_some() };
+                    requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
+                }
                 Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());

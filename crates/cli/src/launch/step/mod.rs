@@ -35,6 +35,7 @@ use super::clock::Clock;
 use super::console::{self, say};
 use super::ledger::Objection;
 use super::limits::{READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
+use super::relics::Relic;
 use super::signals;
 use super::supervisor::TIMED_OUT;
 use super::wire::{Ending, Statement};
@@ -80,6 +81,7 @@ struct Step {
     verdict: Option<u8>,
     /// The status that stands in for 0, since output has been lost or may have been.
     loss: Option<u8>,
+    relics: Vec<Relic>,
 }
 
 /// Runs `srun`, whose command is to start `shoal task` for each rank, and returns the job's exit status.
@@ -117,6 +119,7 @@ pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
         step.outcome = step.srun.try_wait()?;
         if let Some(outcome) = step.outcome.filter(|_| is_flushed || HAS_LOST_READER.load(Relaxed)) {
             let (status, (sender, flushed)) = (step.status(outcome), mpsc::channel());
+            step.relics.into_iter().for_each(|relic| relic.settle(status, step.loss.is_some()));
             console::flush(sender, ());
             let _ = flushed.recv_timeout(if is_flushed { READER_TIMEOUT } else { TICK });
             return Ok(status);
@@ -168,6 +171,7 @@ impl Step {
             curfew: None,
             verdict: None,
             loss: None,
+            relics: Vec::new(),
         }
     }
 
@@ -190,6 +194,7 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
+            Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
             Record::Said(Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
@@ -269,6 +274,7 @@ impl Step {
     }
 
     fn lose_output(&mut self, error: &io::Error) {
+        self.loss.get_or_insert(1);
         if self.verdict.is_some() {
             return;
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
 use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
 use shoal_os::process::with_signals_blocked;
 use shoal_pmi::pmi1::{Server, StatusChannel};
@@ -18,7 +18,7 @@ use super::record::Record;
 use crate::launch::Program;
 use crate::launch::clock::Clock;
 use crate::launch::family::Process;
-use crate::launch::limits::{LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
+use crate::launch::limits::{FIRST_UNSCRIPTED_FILE, LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
 use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
 use crate::launch::wire::{Ending, Stream};
@@ -44,6 +44,7 @@ fn attend(mut command: Command) -> io::Result<Ending> {
     children.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
     shoal_os::launch::unblock(&[SIGCHLD]);
+    let theirs = fcntl_dupfd_cloexec(theirs, FIRST_UNSCRIPTED_FILE)?;
     fcntl_setfd(&theirs, FdFlags::empty())?;
     command.envs([StatusChannel::offer(theirs.as_fd())?]).env_remove("SLURM_LABELIO");
     shoal_os::launch::die_with_parent(&mut command);

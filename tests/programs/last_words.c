@@ -1,0 +1,27 @@
+/* Saves step 1, or says that it has resumed there. After MPI_Finalize it does as ENDING says. */
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+static int run_pass(void *step) {
+    MPIX_Checkpoint_protect("step", step, 1, MPI_INT);
+    if (*(int *)step)
+        fputs("resumed\n", stderr);
+    else
+        *(int *)step = 1, MPIX_Checkpoint_commit();
+    return MPIX_Checkpoint_wait();
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPIX_Run_resilient(run_pass, &(int){0});
+    MPI_Finalize();
+    const char *ending = getenv("ENDING") ? getenv("ENDING") : "";
+    if (strcmp(ending, "crash") == 0)
+        raise(SIGKILL);
+    puts("result");
+    return strcmp(ending, "fail") == 0;
+}
