@@ -1,10 +1,11 @@
-/* Saves step 1, or says that it has resumed there. After MPI_Finalize it does as ENDING says. */
+/* Saves step 1, or says that it has resumed there. Then it ends as ENDING says. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 static int run_pass(void *step) {
     MPIX_Checkpoint_protect("step", step, 1, MPI_INT);
@@ -18,8 +19,10 @@ static int run_pass(void *step) {
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPIX_Run_resilient(run_pass, &(int){0});
-    MPI_Finalize();
     const char *ending = getenv("ENDING") ? getenv("ENDING") : "";
+    while (strcmp(ending, "never") == 0)
+        puts("ready"), fflush(stdout), pause();
+    MPI_Finalize();
     if (strcmp(ending, "crash") == 0)
         raise(SIGKILL);
     puts("result");

@@ -381,6 +381,27 @@ fn the_checkpoint_stays_if_the_result_is_lost_behind_srun() {
     ));
 }
 
+#[test]
+fn a_copy_beside_a_checkpoint_is_never_removed() {
+    let site = Site::stopped("", "plain");
+    site.shell("for each in saved/run-*/1-4-*; do cp -a $each $each.bak; done");
+    assert_finished(&site.run("SHOAL_RESUME=on", "plain"));
+    assert_eq!(site.run("", "plain").value("from"), "0");
+    site.shell("for each in saved/run-*/*.bak; do mv $each ${each%.bak}; done");
+    assert_eq!(site.run("SHOAL_RESUME=on", "plain").value("from"), "2");
+}
+
+#[test]
+fn the_newest_checkpoint_of_a_chain_is_resumed_though_a_backup_brings_back_its_first() {
+    let site = Site::stopped("", "plain");
+    site.shell("cp -a saved backup");
+    for stop in [4, 6] {
+        assert_failed(&site.run(&format!("SHOAL_RESUME=on STOP={stop}"), "plain"), "MPI_Abort");
+    }
+    site.shell("cp -a backup/. saved");
+    site.assert_resumes("plain", "6");
+}
+
 fn job_of_last_words(wrapper: &str) -> String {
     let (program, shoal) = (Program::test("last_words"), built("prefix/bin/shoal", "make"));
     format!(

@@ -181,6 +181,39 @@ fn batch(options: &str, lines: &str) -> shoal_tests::Run {
 }
 
 #[test]
+fn a_rank_that_fails_late_in_start_up_ends_the_job() {
+    let job = format!("mpiexec {}", Program::test("last_words").path().display());
+    let run = batch(
+        "--nodes=3",
+        &format!(
+            "export SHOAL_JOIN_DIR=$(mktemp -d)\n{job} && timeout 120 {job}\necho ended $?\nrm -r $SHOAL_JOIN_DIR"
+        ),
+    );
+    assert!(run.stdout.contains("result") && run.stderr.contains("others wait for it in start-up"), "{run}");
+    assert!(!["0", "124"].contains(&run.value("ended")), "{run}");
+}
+
+#[test]
+fn a_copy_of_mpiexec_starts_its_tasks() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "bin=$(mktemp -d)\ncp build/prefix/bin/mpiexec $bin\n$bin/mpiexec {program}\necho $?\nrm -r $bin"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert_eq!(run.stdout, "result\nresult\n0\n", "{run}");
+}
+
+#[test]
+fn status_finds_a_job_by_the_id_of_its_mpiexec() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert!(run.stdout.starts_with("Job "), "{run}");
+}
+
+#[test]
 fn a_task_that_is_lost_with_its_node_fails_the_job() {
     let run = case("nodes 0").run_under_slurm(&format!("{SBATCH} tests/slurm/lose-node.sh"));
     assert!(run.status.code() == Some(1) && run.stderr.contains("never seen to end"), "{run}");

@@ -29,6 +29,7 @@ const CONFIRMED: &str = "confirmed";
 const COUNTING: &str = "counting-";
 const FINISHED: &str = "finished-";
 const RECORD: &str = "job";
+const UNFINALIZED: &str = "unfinalized-";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +40,15 @@ pub struct Record {
     pub batch_job: Option<String>,
     /// The checkpoint of an earlier job from which this one has started.
     pub origin: Option<Label>,
+    /// The origins of the jobs before it, oldest first.
+    pub ancestors: Vec<Label>,
+}
+
+impl Record {
+    /// Each checkpoint from which a job of this chain has started, oldest first.
+    pub fn lineage(self) -> Vec<Label> {
+        self.ancestors.into_iter().chain(self.origin).collect()
+    }
 }
 
 #[derive(Clone)]
@@ -91,7 +101,8 @@ impl Disk {
         let bytes = ignoring(io::ErrorKind::NotFound, fs::read(&path).map(Some));
         let Some(bytes) = bytes.map_err(cannot("read", &path))? else { return Ok(None) };
         let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
-        match checked.and_then(|(body, _)| postcard::from_bytes(body).ok()) {
+        // A record may end before its ancestors, and then has none.
+        match checked.and_then(|(body, _)| postcard::from_bytes(&[body, &[0]].concat()).ok()) {
             None => fail!(Checkpoint, "{} is damaged or cut short", path.display()),
             record => Ok(record),
         }
@@ -220,14 +231,32 @@ impl Disk {
         ignoring(io::ErrorKind::NotFound, removed).map_err(cannot("remove", &folder))
     }
 
+    /// Whether the run's folder has something that Shoal did not put there, such as a copy of a checkpoint.
+    fn has_users_files(&self, run: u64) -> Result<bool> {
+        let is_own = |name: &String| {
+            name == RECORD
+                || name.starts_with(UNFINALIZED)
+                || parse_label(run, name.strip_suffix(".abandoned").unwrap_or(name)).is_some()
+        };
+        let folder = self.run_folder(run);
+        Ok(!folder.is_symlink() && !list(&folder)?.iter().all(is_own))
+    }
+
+    /// The user's files stay, and so does the record beside them.
     pub fn remove_run(&self, run: u64) -> Result {
         self.labels(run)?.into_iter().try_for_each(|label| self.remove(label))?;
+        if self.has_users_files(run)? {
+            return Ok(());
+        }
         let folder = self.run_folder(run);
         ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
     }
 
     /// Hides the run from later programs, and has it removed. Shoal's launchers do that only if the job succeeds.
     pub fn retire_run(&self, run: u64) -> Result {
+        if self.has_users_files(run)? {
+            return self.remove_run(run);
+        }
         let (folder, hidden) = (self.run_folder(run), self.retired_folder(run));
         let retired = fs::rename(&folder, &hidden).and_then(|()| sync(&self.0)).and_then(|()| {
             let is_taken = shoal::progress::ending::bequeath(&hidden, &run_name(run).to_string_lossy());
@@ -251,7 +280,7 @@ impl Disk {
     }
 
     fn unfinalized(&self, Label { run, pass, .. }: Label) -> PathBuf {
-        self.run_folder(run).join(format!("unfinalized-{pass:016x}"))
+        self.run_folder(run).join(format!("{UNFINALIZED}{pass:016x}"))
     }
 
     /// Notes that `rank` has finished the pass of `label`, and has yet to finalize.
@@ -276,11 +305,7 @@ impl Disk {
 
     /// Those of all the run's folders, whole or not, in ascending order.
     pub fn labels(&self, run: u64) -> Result<Vec<Label>> {
-        let parse = |name: &String| {
-            let [number, ranks, pass] = *name.split('-').collect::<Vec<_>>() else { return None };
-            let pass = u64::from_str_radix(pass, 16).ok()?;
-            Some(Label { run, number: number.parse().ok()?, ranks: ranks.parse().ok()?, pass })
-        };
+        let parse = |name: &String| parse_label(run, name);
         let mut labels: Vec<_> = list(&self.run_folder(run))?.iter().filter_map(parse).collect();
         labels.sort();
         Ok(labels)
@@ -312,6 +337,12 @@ impl Disk {
         }
         Ok(None)
     }
+}
+
+fn parse_label(run: u64, name: &str) -> Option<Label> {
+    let [number, ranks, pass] = *name.split('-').collect::<Vec<_>>() else { return None };
+    let pass = u64::from_str_radix(pass, 16).ok()?;
+    Some(Label { run, number: number.parse().ok()?, ranks: ranks.parse().ok()?, pass })
 }
 
 pub fn run_name(run: u64) -> OsString {

@@ -18,6 +18,8 @@ pub struct Run {
     pub origin: Option<Label>,
 }
 
+type Removal = fn(&Disk, u64) -> Result;
+
 fn batch_job() -> Option<String> {
     env::var("SLURM_JOB_ID").ok()
 }
@@ -28,15 +30,18 @@ pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
     let (mut found, mut outdated) = (BTreeMap::<Label, bool>::new(), Vec::new());
     for run in disk.runs()? {
         let (latest, record) = (disk.latest(run)?, disk.record(run)?);
+        outdated.extend(latest.and(record.clone()).into_iter().flat_map(Record::lineage));
         let (origin, theirs) = record.map_or((None, None), |record| (record.origin, record.batch_job));
-        outdated.extend(latest.and(origin));
         if let Some(label) = latest.or(origin)
             && disk.has(label)?
         {
             *found.entry(label).or_default() |= theirs.is_some() && theirs == batch_job();
         }
     }
-    let found = Vec::from_iter(found.into_iter().filter(|(label, _)| !outdated.contains(label)));
+    let is_outdated = |label: &Label| {
+        outdated.iter().any(|it| it == label || it.run == label.run && it.number > label.number)
+    };
+    let found = Vec::from_iter(found.into_iter().filter(|(label, _)| !is_outdated(label)));
     let directory = disk.0.display();
     match (&*found, resume) {
         ([], Resume::Off) => Ok(None),
@@ -49,14 +54,33 @@ pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
             Checkpoint,
             "{directory} has the checkpoint of an earlier job; set SHOAL_RESUME=on to go on from it, or else remove it"
         ),
-        _ => fail!(Checkpoint, "{directory} has checkpoints of {} runs; leave one at most", found.len()),
+        _ => {
+            let folders =
+                Vec::from_iter(found.iter().map(|&(label, _)| disk.folder(label).display().to_string()));
+            fail!(
+                Checkpoint,
+                "{directory} has checkpoints of {} runs; leave one at most: {}",
+                found.len(),
+                folders.join(", ")
+            )
+        }
     }
 }
 
 impl Run {
     /// Makes the folder, unless it is there.
     pub fn begin(&self, build: Option<u64>) -> Result {
-        self.disk.begin_run(self.id, &Record { build, batch_job: batch_job(), origin: self.origin })
+        let record =
+            Record { build, batch_job: batch_job(), origin: self.origin, ancestors: self.ancestors()? };
+        self.disk.begin_run(self.id, &record)
+    }
+
+    fn ancestors(&self) -> Result<Vec<Label>> {
+        let Some(origin) = self.origin else { return Ok(Vec::new()) };
+        Ok(match self.disk.record(self.id)? {
+            Some(own) => own.ancestors,
+            None => self.disk.record(origin.run)?.map(Record::lineage).unwrap_or_default(),
+        })
     }
 
     /// The latest checkpoint up to `ceiling` that this job has written or started from, and all folders that are later.
@@ -91,15 +115,21 @@ impl Run {
         self.origin.filter(|origin| !self.disk.is_in_use(origin.run))
     }
 
-    /// Also removes the folders of jobs that started from the same checkpoint, and saved none.
-    fn remove_origin(&self, remove: fn(&Disk, u64) -> Result) -> Result {
-        let (disk, Some(origin)) = (&self.disk, self.idle_origin()) else { return Ok(()) };
-        // Only the origin's record says that its own origin is outdated.
-        let older = disk.record(origin.run)?.and_then(|record| record.origin);
-        Self { disk: disk.clone(), id: origin.run, origin: older }.remove_origin(remove)?;
+    /// The oldest go first, so that a crash leaves none without the one that outdates it.
+    fn remove_origin(&self, remove: Removal) -> Result {
+        let Some(origin) = self.idle_origin() else { return Ok(()) };
+        let runs = self.disk.runs()?;
+        let idle =
+            self.ancestors()?.into_iter().filter(|it| runs.contains(&it.run) && !self.disk.is_in_use(it.run));
+        idle.chain([origin]).try_for_each(|label| self.remove_runs_up_to(label, remove))
+    }
+
+    /// Removes the run of `origin`, and those that started from there, unless they have saved a later checkpoint.
+    fn remove_runs_up_to(&self, origin: Label, remove: Removal) -> Result {
+        let disk = &self.disk;
         for run in disk.runs()?.into_iter().filter(|&run| run != self.id) {
             let is_related =
-                run == origin.run || disk.record(run)?.is_some_and(|it| it.origin == self.origin);
+                run == origin.run || disk.record(run)?.is_some_and(|it| it.origin == Some(origin));
             let has_gone_on = |label: &Label| *label > origin && disk.has(*label).unwrap_or(true);
             if is_related && !disk.is_in_use(run) && !disk.labels(run)?.iter().any(has_gone_on) {
                 remove(disk, run)?;

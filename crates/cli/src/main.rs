@@ -76,12 +76,12 @@ fn main() -> ExitCode {
 
 /// Returns the exit status.
 fn obey(mut words: Vec<OsString>) -> Result<u8> {
+    if words.get(1).is_some_and(|word| word == srun::TASK) {
+        return mpiexec::run_as_task(words.split_off(1));
+    }
     let name = words.first().and_then(|path| Path::new(path).file_name());
     if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {
         return mpiexec::run(words);
-    }
-    if words.get(1).is_some_and(|word| word == "task") {
-        return mpiexec::run_as_task(words.split_off(1));
     }
     if words.get(1).is_some_and(|word| word == "srun") {
         return srun::run_on_all_tasks(&words[2..]);

@@ -1,6 +1,6 @@
 //! `mpiexec` in a Slurm allocation of several nodes.
 //!
-//! It runs `srun`, which starts `shoal task` with the same command line for every rank. Each task picks its own program,
+//! It runs `srun`, which starts `shoal --shoal-task` with the same command line for every rank. Each task picks its own program,
 //! variables and cores from that, and runs the program.
 
 use std::ffi::OsString;
@@ -33,6 +33,23 @@ const REDIRECTIONS: [&str; 5] =
 
 /// Stands for the colon between two programs, at which `srun` would cut the command line itself.
 pub const COLON: &str = "--shoal-next-program";
+
+/// Makes this program a task, under whatever name it was installed.
+pub const TASK: &str = "--shoal-task";
+
+/// Tasks do not descend from their launcher, so this variable has its host and process id.
+const LAUNCHER: &str = "PMI_SHOAL_LAUNCHER";
+
+fn launcher_prefix() -> String {
+    shoal::init::host_name() + ":"
+}
+
+/// The process of this machine that has had `srun` start that one.
+pub fn launcher_of(pid: u32) -> Option<u32> {
+    let (variables, start) =
+        (std::fs::read(format!("/proc/{pid}/environ")).ok()?, format!("{LAUNCHER}={}", launcher_prefix()));
+    String::from_utf8_lossy(&variables).split('\0').find_map(|it| it.strip_prefix(&start)?.parse().ok())
+}
 
 /// What the command line says of the ranks and their nodes. The allocation decides the rest.
 pub struct Spread {
@@ -100,7 +117,8 @@ fn run(
     }
     let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
     srun.args(FLAGS).args(tasks.map(|tasks| format!("--ntasks={tasks}")));
-    srun.arg(env::current_exe()?).arg("task").args(words);
+    srun.arg(env::current_exe()?).arg(TASK).args(words);
+    srun.env(LAUNCHER, format!("{}{}", launcher_prefix(), std::process::id()));
     let job = StepJob {
         is_newcomer: settings.join == Join::On,
         timeouts: settings.timeouts,
@@ -113,7 +131,7 @@ fn run(
 /// Runs this task's rank, and returns its status.
 pub fn run_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     let place = || Some((number("SLURM_PROCID")?, number("SLURM_LOCALID")?, tasks_on_this_node()?));
-    let (rank, local, locals) = place().context("`shoal task` is for srun to start")?;
+    let (rank, local, locals) = place().context("`shoal --shoal-task` is for srun to start")?;
     let index = Program::number(programs, rank);
     let program = &programs[index];
     let mut command = program.command();

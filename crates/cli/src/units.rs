@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal::init::settings::{self, Settings};
 
 pub fn duration(text: &str) -> Result<Duration, String> {
-    let time = humantime::parse_duration(text).ok().filter(|&time| time <= Settings::FOREVER);
+    let time = settings::time(text).filter(|&time| time <= Settings::FOREVER);
     time.ok_or_else(|| "write a time with its unit, such as 50us, 500ms or 2s".into())
 }
 
@@ -33,6 +33,12 @@ pub fn bytes(text: &str) -> Result<usize, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_capital_m_is_not_taken_for_months() {
+        assert_eq!(duration("10m"), Ok(Duration::from_secs(600)));
+        assert!(duration("10M").is_err());
+    }
 
     #[test]
     fn rates_are_decimal_and_need_a_unit() {

@@ -482,6 +482,7 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
+            Statement::Started => {}
             Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {

@@ -126,6 +126,8 @@ pub enum Statement {
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
     Bequeathed(Relic),
+    /// Its start-up is over.
+    Started,
     Aborted {
         code: i32,
         /// Given only by the rank that has begun the abort, and only if it was sure to be a member.

@@ -35,7 +35,8 @@ pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
         return Ok(jobs);
     }
     // Not every kernel lists a process's children.
-    Ok(jobs_of(everybody()?.filter(|&other| ancestors(other).any(|ancestor| ancestor == pid))))
+    let lineage = |other| [other].into_iter().chain(crate::srun::launcher_of(other)).flat_map(ancestors);
+    Ok(jobs_of(everybody()?.filter(|&other| lineage(other).any(|ancestor| ancestor == pid))))
 }
 
 /// Whether the job still has a process here.

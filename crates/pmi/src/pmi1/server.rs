@@ -30,6 +30,8 @@ pub enum Action {
     Withdraw,
     /// [`Status::Starting`](super::Status::Starting). Like the next six, it gets no reply.
     Starting,
+    /// [`Status::Started`](super::Status::Started).
+    Started,
     /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
     /// [`Status::Finished`](super::Status::Finished).
@@ -123,6 +125,7 @@ impl Server {
             }
             "withdraw" => return Some(Action::Withdraw),
             "starting" => return Some(Action::Starting),
+            "started" => return Some(Action::Started),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
             "excuse" => {
                 return request.field("runs").map_or(Some(Vec::new()), Self::read_runs).map(Action::Excuse);

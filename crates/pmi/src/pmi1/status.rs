@@ -17,6 +17,8 @@ use crate::limits::{LISTED_BYTES, REQUEST_RUNS};
 pub enum Status<'a> {
     /// It has begun start-up, and so waits for every other rank. Only for a launcher that does not serve PMI itself.
     Starting,
+    /// It waits for no other rank's start-up any more.
+    Started,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
@@ -76,6 +78,7 @@ impl StatusChannel {
     pub fn tell(&mut self, status: Status) {
         match status {
             Status::Starting => self.0.notify("starting"),
+            Status::Started => self.0.notify("started"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),
             Status::Finished([]) => self.0.notify("excuse"),
             Status::Finished(processes) => self.list("excuse", processes),

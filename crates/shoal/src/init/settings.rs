@@ -571,11 +571,13 @@ fn path(text: &str) -> Option<PathBuf> {
     (!text.ends_with('/')).then(|| text.into())
 }
 
+/// Reads a time with its unit, such as `10m`. `M` would be months, and is refused.
+pub fn time(text: &str) -> Option<Duration> {
+    humantime::parse_duration(text).ok().filter(|_| !text.contains('M'))
+}
+
 fn duration(text: &str) -> Option<Duration> {
-    humantime::parse_duration(text)
-        .ok()
-        .filter(|time| !time.is_zero())
-        .map(|time| time.min(Settings::FOREVER))
+    time(text).filter(|time| !time.is_zero()).map(|time| time.min(Settings::FOREVER))
 }
 
 /// Reads a rate above zero with its unit, such as `2500mbit`.

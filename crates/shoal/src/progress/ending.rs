@@ -102,6 +102,12 @@ pub(crate) fn tell_of_start(pmi: &mut dyn Bootstrap) {
     }
 }
 
+pub(crate) fn tell_of_end_of_start() {
+    if MEMBER.get().is_some_and(|member| member.launcher == Launcher::Slurm) {
+        tell(Status::Started);
+    }
+}
+
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);

@@ -155,6 +155,7 @@ impl Session {
                     requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
                 }
                 Action::Starting => requests.push(Request::Barrier),
+                Action::Started => requests.push(Request::Note(Statement::Started)),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());
                     self.wrapped = sender.filter(|_| sender != self.outermost).map(Wrapped::new);

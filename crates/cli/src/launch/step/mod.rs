@@ -84,7 +84,7 @@ struct Step {
     relics: Vec<Relic>,
 }
 
-/// Runs `srun`, whose command is to start `shoal task` for each rank, and returns the job's exit status.
+/// Runs `srun`, whose command is to start `shoal --shoal-task` for each rank, and returns the job's exit status.
 pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;
@@ -188,7 +188,8 @@ impl Step {
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
-            Record::Said(Statement::Joined(process)) => self.roster.note_joining(rank, process),
+            Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Started) => self.roster.note_end_of_start(rank),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
                 ledger.note_finish(rank);

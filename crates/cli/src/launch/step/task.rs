@@ -1,4 +1,4 @@
-//! `shoal task`: the parent of one rank under Slurm, which reports what that writes and says, and how it ends.
+//! `shoal --shoal-task`: the parent of one rank under Slurm, which reports what that writes and says, and how it ends.
 
 use std::io::{PipeReader, Read};
 use std::os::fd::{AsFd, BorrowedFd};

@@ -39,7 +39,7 @@ const ROWS: [Row; 9] = [
 ];
 
 fn time_ns(text: &str) -> Option<usize> {
-    humantime::parse_duration(text).ok().map(nanoseconds)
+    crate::init::settings::time(text).map(nanoseconds)
 }
 
 fn bytes_per_ms(text: &str) -> Option<usize> {

@@ -1,0 +1,13 @@
+# A forecast that was resumed twice could not resume again
+
+**Found by** a model that wrote none of the code, testing backups.
+
+**How it showed.** Job B resumed A, and C resumed B. A's checkpoint was still there, from a backup or since a frozen process had held its lock. The next job was refused for "checkpoints of 2 runs", and neither was named.
+
+**Cause.** Only B's record said that A was outdated, and B had been removed.
+
+**Fix.** A record lists each checkpoint that its chain has started from. Those, and earlier ones of the same runs, are outdated, and are removed once idle. The refusal names the folders.
+
+**Test.** `the_newest_checkpoint_of_a_chain_is_resumed_though_a_backup_brings_back_its_first` in [checkpoints.rs](../../tests/suite/checkpoints.rs) fails without the fix.
+
+**Cost.** The record grows by about 25 bytes with each resumption. Records without the list still open.
