@@ -18,13 +18,14 @@ static void spoil_timers(void) {
     }
 }
 
-/* Rank 0 panics when it next sets its alarm. No handler may let it go on, and the others must see it fail. */
+/* Rank 0 panics when it next sets its alarm, which it has replaced, or with an argument may not set. No handler may let it go
+ * on, and the others must see it fail. */
 static void lost_timer(void) {
     int word = 1;
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     MPIX_Comm_agree(WORLD, &word);
     if (rank == 0)
-        spoil_timers();
+        argument ? forbid_call(SYS_timerfd_settime) : spoil_timers();
     int error = MPI_Recv(&word, 1, MPI_INT, rank == 0 ? size - 1 : 0, 0, WORLD, MPI_STATUS_IGNORE);
     CHECK(rank != 0 && class_of(error) == MPIX_ERR_PROC_FAILED, "the class is %d", class_of(error));
     rank--, size--;

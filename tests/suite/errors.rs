@@ -72,9 +72,17 @@ const MPI_ERR_INTERN: i32 = 17;
 
 #[test]
 fn a_panic_ends_its_rank_whatever_the_handler_and_the_others_see_it_fail() {
-    let run = Program::test("panic").job("lost_timer").layout("2x2").run();
+    let run = Program::test("panic").job("lost_timer 1").layout("2x2").run();
     assert_eq!(run.assert_passed_with_status(MPI_ERR_INTERN), 3);
     assert!(run.stderr.contains("rank 0: internal error"), "{run}");
+}
+
+#[test]
+fn so_does_the_loss_of_a_descriptor_which_is_the_programs_error() {
+    let run = Program::test("panic").job("lost_timer").layout("2x2").run();
+    assert_eq!(run.assert_passed_with_status(MPI_ERR_INTERN), 3);
+    assert!(run.stderr.contains("rank 0: the program has closed or replaced a descriptor"), "{run}");
+    assert!(!run.stderr.contains("internal error") && !run.stderr.contains("panicked"), "{run}");
 }
 
 #[test]

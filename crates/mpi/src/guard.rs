@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal::raw::{Missed, Purpose};
 
+use shoal_os::descriptor::LOST;
 use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
@@ -240,8 +241,12 @@ pub fn end_on_panic() {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         shoal_os::exit::abandon_heap();
-        print(panic);
-        init::report("internal error; please report it with the lines above");
+        if panic.payload().downcast_ref::<String>().is_some_and(|text| text == LOST) {
+            init::report(&format!("{LOST}, so this rank ends; close only those that the program has opened"));
+        } else {
+            print(panic);
+            init::report("internal error; please report it with the lines above");
+        }
         shoal::progress::ending::leave(ERR_INTERN)
     }));
 }

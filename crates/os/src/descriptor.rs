@@ -15,12 +15,13 @@ use rustix::event::{
 };
 use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::time::{Itimerspec, TimerfdTimerFlags, timerfd_settime};
 
 pub use crate::file_limit::limit_with_room;
 use crate::file_limit::{self, is_open};
 use crate::limits::{SPARE_DESCRIPTORS, SPARE_ONE_IN};
 
-/// Why a descriptor of the library's no longer works.
+/// Why a descriptor of the library's no longer works. A panic with just this text is reported as the program's error.
 pub const LOST: &str = "the program has closed or replaced a descriptor that belongs to MPI";
 
 pub(crate) const FIRST_FREE: RawFd = 3;
@@ -191,6 +192,14 @@ impl<T: AsFd> Checked<T> {
             if self.is_lost(copy.as_fd()) { Err(io::Error::other(LOST)) } else { Ok(work(copy.as_fd())) };
         file_limit::release(copy.as_raw_fd());
         outcome
+    }
+
+    /// Sets a timer that the process cannot do without.
+    pub fn set_timer(&self, flags: TimerfdTimerFlags, setting: &Itimerspec) {
+        match self.get().map(|timer| timerfd_settime(timer, flags, setting)) {
+            Err(_) | Ok(Err(Errno::BADF)) => panic!("{LOST}"),
+            Ok(outcome) => _ = outcome.expect("a timer can be set"),
+        }
     }
 
     fn is_safe(&self) -> bool {

@@ -10,10 +10,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
-};
-use shoal_os::descriptor::{Checked, LOST};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create};
+use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
@@ -136,7 +134,7 @@ impl Alarm {
 
     fn set(&mut self, now: Instant, delay: Duration) {
         let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-        timerfd_settime(self.timer.get().expect(LOST), TimerfdTimerFlags::empty(), &once).expect(LOST);
+        self.timer.set_timer(TimerfdTimerFlags::empty(), &once);
         self.rings_at = now + delay;
         self.go_stale();
     }

@@ -199,8 +199,7 @@ impl Clock for Timer {
 
     fn set_alarm(&mut self, time: Option<Duration>) {
         let setting = Itimerspec { it_interval: ZERO, it_value: time.map_or(ZERO, timespec) };
-        time::timerfd_settime(self.timer.get().expect(LOST), TimerfdTimerFlags::ABSTIME, &setting)
-            .expect(LOST);
+        self.timer.set_timer(TimerfdTimerFlags::ABSTIME, &setting);
     }
 }
 
