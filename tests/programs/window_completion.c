@@ -2,6 +2,7 @@
 #define THREAD_LEVEL MPI_THREAD_MULTIPLE
 #include "check.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -221,14 +222,24 @@ static void stores_after_being_left_out(void) {
     MPI_Win_free(&window);
 }
 
+/* After this, a child of a rank that may not be traced can reach none of that rank's descriptors. */
+static void become_a_stranger(void) {
+    enum { NOBODY = 65534 };
+    if (getuid() == 0 && setuid(NOBODY))
+        _exit(1);
+    closefrom(3);
+}
+
 /* Rank 2 leaves an orphan that has closed all its descriptors, and is then paused, or with an argument killed. */
-static void stores_of_a_failed_ranks_offspring(void) {
+static void stores_of_an_orphan(bool is_a_strangers) {
     int unit, pid = getpid();
     MPI_Aint bytes;
     MPI_Comm rest;
     allocate(rank ? 0 : 2 * sizeof(int));
     MPI_Win_shared_query(window, 0, &bytes, &unit, &table);
     if (rank == 2 && !fork()) {
+        if (is_a_strangers)
+            become_a_stranger();
         if (fork())
             _exit(0);
         closefrom(0), alarm(60);
@@ -252,6 +263,10 @@ static void stores_of_a_failed_ranks_offspring(void) {
     MPI_Win_free(&window);
     size--;
 }
+
+static void stores_of_a_failed_ranks_offspring(void) { stores_of_an_orphan(false); }
+
+static void stores_of_a_strangers_orphan(void) { prctl(PR_SET_DUMPABLE, 0), stores_of_an_orphan(true); }
 
 /* Whether a child can store `value`, and the parent sees it. */
 static bool child_stores(volatile int *word, int value) {
@@ -278,6 +293,34 @@ static void forks_without_descriptors(void) {
     while (count)
         close(files[--count]);
     MPI_Win_free(&window);
+}
+
+/* The last grandchild runs another program, which the failure of its rank must leave alone. */
+static void forks_of_a_stranger(void) {
+    int *word = allocate(sizeof(int)), status, pid, ends[2];
+    MPI_Comm rest;
+    prctl(PR_SET_DUMPABLE, 0);
+    if (rank == 1 && !fork()) {
+        become_a_stranger();
+        for (int value = 1; value <= 100; value++)
+            if (!child_stores(word, value))
+                _exit(1);
+        if (!pipe2(ends, O_CLOEXEC) && !fork())
+            *word = getpid(), close(1), close(2), execlp("sleep", "sleep", "60", NULL), _exit(1);
+        close(ends[1]), _exit(read(ends[0], &pid, 1));
+    }
+    if (rank == 1) {
+        CHECK(wait(&status) > 0 && status == 0, "all have stored");
+        tell(0, *word), hear(0), raise(SIGKILL);
+    }
+    pid = hear(1), tell(1, 0);
+    CHECK(!MPIX_Comm_shrink(WORLD, &rest), "one is left");
+    usleep(300000);
+    char path[32];
+    snprintf(path, sizeof path, "/proc/%d/cmdline", pid);
+    CHECK(read(open(path, O_RDONLY), path, 1) == 1 && !kill(pid, SIGKILL), "the other program still runs");
+    MPI_Win_free(&window);
+    size--;
 }
 
 static pthread_mutex_t programs_mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -414,7 +457,8 @@ int main(int argc, char **argv) {
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
                           CASE(test_after_a_barrier), CASE(forks_without_descriptors),
-                          CASE(window_under_a_mutex_that_fork_takes),
+                          CASE(window_under_a_mutex_that_fork_takes), CASE(forks_of_a_stranger),
+                          CASE(stores_of_a_strangers_orphan),
                           CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -2,31 +2,32 @@
 //!
 //! Each locks one byte of a file that the node shares, at an offset made of the rank's number and its own pid. A mapping keeps
 //! the lock, so that lasts exactly until the process ends or runs another program, whatever descriptors it closes.
+//! One that cannot open the file signs a [guest book](crate::guest_book) instead.
 
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::{mem, process, ptr};
 
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
-use rustix::process::{Pid, getppid};
+use rustix::process::Pid;
 
+use crate::guest_book::GuestBook;
 use crate::range_lock::{RangeLock, find_lock, is_locked};
 
 /// The list of one rank's offspring.
-#[derive(Clone, Copy)]
 pub struct Offspring<'a> {
     /// A file that all the ranks of the node have open.
     pub file: BorrowedFd<'a>,
     /// The rank's number on its node.
     pub local: usize,
+    /// The rank's guest book.
+    pub guests: GuestBook,
 }
 
 impl Offspring<'_> {
     /// Lists this process, which has just been forked, and so must not allocate. It must have opened the file itself.
     /// Returns whether the list is still open, or `None` if the process could not be listed.
-    pub(crate) fn enrol(self) -> Option<bool> {
-        // The parent has no pid if this process is in a new namespace, where its own means nothing to the others.
-        getppid()?;
+    pub(crate) fn enrol(&self) -> Option<bool> {
         mem::forget(RangeLock::try_new(self.file, self.byte_of(process::id())).ok()?);
         // SAFETY: the kernel chooses the address, and nothing touches the page.
         unsafe {
@@ -41,7 +42,7 @@ impl Offspring<'_> {
     pub(crate) fn close(self) -> Vec<Pid> {
         // This fails if another rank has closed it.
         _ = RangeLock::try_new(self.file, self.byte_of(0)).map(mem::forget);
-        let (mut pids, mut unread) = (Vec::new(), Vec::new());
+        let (mut pids, mut unread) = (self.guests.close(), Vec::new());
         unread.push(self.byte_of(1).start..self.byte_of(u32::MAX).end);
         while let Some(bytes) = unread.pop() {
             if !bytes.is_empty()
@@ -54,7 +55,7 @@ impl Offspring<'_> {
         pids
     }
 
-    fn byte_of(self, pid: u32) -> Range<u64> {
+    fn byte_of(&self, pid: u32) -> Range<u64> {
         let offset = (self.local as u64) << u32::BITS | u64::from(pid);
         offset..offset + 1
     }

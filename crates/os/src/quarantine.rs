@@ -16,10 +16,11 @@ use std::{fs, mem, process, ptr};
 use rustix::fs::{Mode, OFlags, Stat, fstat, open, stat};
 use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
-use rustix::process::Pid;
+use rustix::process::{Pid, getppid};
 
 use crate::file_limit::with_hard_limit;
 use crate::fork_safe_list::ForkSafeList;
+use crate::guest_book::GuestBook;
 use crate::offspring::Offspring;
 use crate::{Region, Sibling};
 
@@ -48,9 +49,20 @@ struct Ancestor {
     pid: u32,
     file: KnownFile,
     local: usize,
+    guests: GuestBook,
 }
 
 impl Ancestor {
+    /// Lists a process that has just been forked. Returns whether the list is still open, or `None` if that cannot be done.
+    fn enrol(&self) -> Option<bool> {
+        // The parent has no pid if this process is in a new namespace, where its own means nothing to the others.
+        getppid()?;
+        let (local, guests) = (self.local, self.guests.clone());
+        let in_file =
+            self.open_file().and_then(|file| Offspring { file: file.as_fd(), local, guests }.enrol());
+        in_file.or_else(|| with_hard_limit(|| self.guests.sign()))
+    }
+
     /// Opens the list's file anew, in a process that has just been forked. If that has no descriptor of it, the rank's serves.
     fn open_file(&self) -> Option<OwnedFd> {
         with_hard_limit(|| {
@@ -113,7 +125,8 @@ struct Listing(usize);
 pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>, offspring: Offspring) -> Region {
     ANCESTOR.get_or_init(|| {
         install();
-        Some(Ancestor { pid: process::id(), file: KnownFile::new(offspring.file)?, local: offspring.local })
+        let Offspring { file, local, guests } = offspring;
+        Some(Ancestor { pid: process::id(), file: KnownFile::new(file)?, local, guests })
     });
     let file = file.and_then(|(file, offset)| Some((KnownFile::new(file)?, offset)));
     MAPPINGS.push(Shared { memory: memory.clone(), file, is_private: false });
@@ -158,8 +171,7 @@ extern "C" fn after_fork_in_child() {
     if MAPPINGS.is_empty() {
         return;
     }
-    let enrol = |rank: &Ancestor| Offspring { file: rank.open_file()?.as_fd(), local: rank.local }.enrol();
-    match ANCESTOR.get().and_then(Option::as_ref).and_then(enrol) {
+    match ANCESTOR.get().and_then(Option::as_ref).and_then(Ancestor::enrol) {
         Some(true) => {}
         Some(false) => apply(Shared::make_private),
         // Nobody could stop this process later, and a private copy would lose its stores without a word.

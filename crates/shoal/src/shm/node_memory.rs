@@ -121,7 +121,7 @@ impl NodeMemory {
         let field_bytes = (rings.pairs + rings.shared).div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
         let body_bytes = control_blocks_bytes + locals * rings.bytes() + swap::footprint_bytes(locals);
-        let store = Store::open(file, slot_offset(locals), body_bytes)?;
+        let store = Store::open(file, locals, slot_offset(locals), body_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
         Ok(Self { body: Lines::new(store.body.clone()), store: Arc::new(store), locals, field_bytes, rings })
     }

@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::descriptor::Checked;
+use shoal_os::guest_book::GuestBook;
 use shoal_os::offspring::Offspring;
 use shoal_os::segment::Segment;
 use shoal_os::{Region, quarantine};
@@ -60,6 +61,7 @@ pub struct Store {
     /// The tenants whose chunks are kept only because a process that has ended may still have a thread.
     orphans: Mutex<Vec<Range<u64>>>,
     allocations: Region,
+    guest_books: Region,
     backing: Backing,
     file: Checked,
 }
@@ -72,8 +74,9 @@ enum Backing {
 
 impl Store {
     /// A process joins only one job, so the memory is kept until it ends. Its handles are then cheap to clone.
-    pub fn open(file: OwnedFd, head_bytes: usize, body_bytes: usize) -> io::Result<Self> {
-        let [head_bytes, body_bytes] = [head_bytes + Chunks::BYTES + ALLOCATIONS_BYTES, body_bytes]
+    pub fn open(file: OwnedFd, locals: usize, head_bytes: usize, body_bytes: usize) -> io::Result<Self> {
+        let books = head_bytes..head_bytes + locals * GuestBook::BYTES;
+        let [head_bytes, body_bytes] = [books.end + Chunks::BYTES + ALLOCATIONS_BYTES, body_bytes]
             .map(|bytes| bytes.next_multiple_of(PAGE_BYTES));
         let file_bytes = grow(&file)?;
         if file_bytes < head_bytes as u64 {
@@ -86,6 +89,7 @@ impl Store {
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
         let chunks = Chunks(head.slice(head_bytes - ALLOCATIONS_BYTES - Chunks::BYTES, Chunks::BYTES));
         Ok(Self {
+            guest_books: head.slice(books.start, books.len()),
             head,
             body,
             lives: OnceLock::new(),
@@ -130,7 +134,8 @@ impl Store {
 
     /// The list of what the process with this number has forked.
     pub fn offspring(&self, local: usize) -> io::Result<Offspring<'_>> {
-        Ok(Offspring { file: self.file.get()?.as_fd(), local })
+        let guests = GuestBook(self.guest_books.slice(local * GuestBook::BYTES, GuestBook::BYTES));
+        Ok(Offspring { file: self.file.get()?.as_fd(), local, guests })
     }
 
     /// The start of the node's staging memory, which lies between the body and the segments.
