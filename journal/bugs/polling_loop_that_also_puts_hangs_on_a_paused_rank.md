@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing windows.
 
 **Test.** `so_does_polling_under_locks_between_other_accesses` in `tests/suite/window_completion.rs`, whose job fails without the fix, and the unit tests of `crates/engine/src/rma/polling.rs`.
 
-**Cost.** A pause of over about 68 s fails a window to which others keep putting under locks, even if none needs the paused rank. One of over 9 s does so if they also lock their own parts for loads and stores.
+**Cost.** A pause of over about 68 s fails a window to which others keep putting under locks, even if none needs the paused rank. One of over 9 s does so if they also lock their own parts [without changing them](storing_in_own_window_is_taken_for_polling.md).

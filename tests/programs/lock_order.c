@@ -145,9 +145,40 @@ static void work_beside_a_paused_rank(void) {
     CHECK(!MPI_Win_free(&window), "all are back");
 }
 
+/* While rank 2 is paused for 12 s, the others store in their own parts and put to each other. With an argument they lock all. */
+static void stores_beside_a_paused_rank(void) {
+    static long created[2];
+    long *own = created;
+    int pid = getpid();
+    argument ? MPI_Win_create(own, sizeof created, sizeof *own, MPI_INFO_NULL, WORLD, &window)
+             : MPI_Win_allocate(sizeof created, sizeof *own, MPI_INFO_NULL, WORLD, &own, &window);
+    MPI_Bcast(&pid, 1, MPI_INT, 2, WORLD);
+    double end = MPI_Wtime() + 12;
+    MPI_Barrier(WORLD);
+    if (rank < 2)
+        MPI_Sendrecv(NULL, 0, MPI_INT, 1 - rank, 0, NULL, 0, MPI_INT, 1 - rank, 0, WORLD, MPI_STATUS_IGNORE);
+    if (rank == 0)
+        kill(pid, SIGSTOP);
+    for (long step = 0; rank < 2 && MPI_Wtime() < end; step++, usleep(100000)) {
+        argument ? MPI_Win_lock_all(0, window) : MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+        own[0] = step;
+        argument ? MPI_Win_unlock_all(window) : MPI_Win_unlock(rank, window);
+        MPI_Win_lock(MPI_LOCK_SHARED, 1 - rank, 0, window);
+        MPI_Put(&step, 1, MPI_LONG, 1 - rank, 1, 1, MPI_LONG, window);
+        MPI_Win_unlock(1 - rank, window);
+    }
+    while (MPI_Wtime() < end)
+        usleep(100000);
+    if (rank == 0)
+        kill(pid, SIGCONT);
+    sleep(3);
+    MPI_Win_free(&window);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(lock_all_between_ordered_locks), CASE(lock_after_a_timeout), CASE(polling_for_a_paused_rank),
                           CASE(lock_all_beside_a_chain_of_locks), CASE(cycle_beside_idle_threads),
-                          CASE(threads_wait_for_busy_holders), CASE(work_beside_a_paused_rank)};
+                          CASE(threads_wait_for_busy_holders), CASE(work_beside_a_paused_rank),
+                          CASE(stores_beside_a_paused_rank)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

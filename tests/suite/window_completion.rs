@@ -78,6 +78,16 @@ fn a_child_can_store_though_descriptors_are_closed_or_used_up() {
 }
 
 #[test]
+fn so_can_grandchildren_that_reach_none_of_the_ranks_descriptors() {
+    assert_eq!(run("1x2", "forks_of_a_stranger").assert_passed_with_status(0), 1);
+}
+
+#[test]
+fn their_stores_too_are_seen_only_until_the_rank_has_failed() {
+    assert_eq!(run("1x3", "stores_of_a_strangers_orphan 1").assert_passed_with_status(0), 2);
+}
+
+#[test]
 fn windows_come_and_go_while_a_fork_waits_for_the_programs_mutex() {
     run("1x2", "window_under_a_mutex_that_fork_takes").assert_passed();
 }
@@ -133,6 +143,16 @@ fn a_lock_whose_thread_computes_is_in_no_cycle() {
 #[test]
 fn a_window_outlasts_the_pause_of_a_member_that_nobody_needs() {
     passes_on("3x1", "block", "lock_order", "work_beside_a_paused_rank");
+}
+
+#[test]
+fn so_it_does_if_the_others_lock_their_own_parts_to_store_there() {
+    passes_on("3x1", "block", "lock_order", "stores_beside_a_paused_rank");
+}
+
+#[test]
+fn or_if_they_lock_all_to_store_in_memory_of_their_own() {
+    passes_on("3x1", "block", "lock_order", "stores_beside_a_paused_rank 1");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A loop that waits for a store names nobody, so any member may be the one that it needs. But a program that gets on with its
 //! work must outlast the pause of a member that it does not need. So a window fails only for a *streak* of one of four kinds:
 //!
-//! - looks that find nothing new: `MPI_Win_sync`, an empty epoch on the rank's own part, or fetches whose results this rank has had before;
+//! - looks that find nothing new: `MPI_Win_sync`, an epoch on the rank's own part with no access or store, or fetches whose results this rank has had before;
 //! - flushes and unlocks with no access between them, which can only be there to order the program's own loads;
 //! - a far longer one of any fetches, since a loop that waits may see values that it or a third rank keeps changing;
 //! - a still longer one of any flushes and unlocks, since a loop that waits by its own loads may also keep putting.
@@ -39,7 +39,7 @@ pub enum WindowUse {
     Completion,
     /// Unlocked.
     Unlock,
-    /// Put or accumulated, with no result.
+    /// Put or accumulated, with no result, or changed its own part under a lock.
     Store,
     /// Fetched something. This is a hash of its place and its value.
     Fetch(u64),
@@ -55,11 +55,11 @@ pub(super) struct Polling {
     without_access: Streak,
     fetching: Streak,
     completing: Streak,
-    /// The rank has made no access since it locked its own part.
-    is_epoch_empty: bool,
+    /// When the rank locked its own part, if it has made no access since.
+    empty_epoch: Option<Duration>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Streak {
     since: Duration,
     last_turn_at: Duration,
@@ -88,11 +88,11 @@ impl Polling {
         if matches!(what, WindowUse::Fetch(_)) && self.fetching.extend(now, LONGEST_FETCHING) {
             return true;
         }
-        self.is_epoch_empty &= !matches!(what, WindowUse::Store | WindowUse::Fetch(_));
+        self.empty_epoch.take_if(|_| matches!(what, WindowUse::Store | WindowUse::Fetch(_)));
         match what {
             WindowUse::Sync => return self.without_news.extend(now, WINDOW_HEARTBEAT_WAIT),
             WindowUse::OwnLock => {
-                self.is_epoch_empty = true;
+                self.empty_epoch = Some(now);
                 return false;
             }
             WindowUse::Completion => {
@@ -100,7 +100,7 @@ impl Polling {
                     || self.completing.extend(now, LONGEST_STORING);
             }
             WindowUse::Unlock => {
-                return std::mem::take(&mut self.is_epoch_empty) && self.note(WindowUse::Sync, now)
+                return self.empty_epoch.take().is_some_and(|since| self.note(WindowUse::Sync, since))
                     || self.note(WindowUse::Completion, now);
             }
             WindowUse::Store => {}
@@ -112,6 +112,10 @@ impl Polling {
         }
         self.without_access.restart(now);
         false
+    }
+
+    fn would_unlock_fail(&self) -> bool {
+        self.empty_epoch.is_some_and(|since| self.without_news.clone().extend(since, WINDOW_HEARTBEAT_WAIT))
     }
 
     fn is_news(&mut self, result: u64) -> bool {
@@ -146,6 +150,12 @@ impl<F: Fabric> Engine<F> {
             }
         });
     }
+
+    /// Whether the window will fail as the rank unlocks its own part, unless a [store](WindowUse::Store) is noted first.
+    /// None is looked for in memory that an exit handler may have freed.
+    pub fn needs_own_stores(&self, id: CommId) -> bool {
+        self.comms[&id].window.as_ref().is_some_and(|it| !it.is_withdrawn && it.polling.would_unlock_fail())
+    }
 }
 
 #[cfg(test)]
@@ -174,6 +184,24 @@ mod tests {
             assert_eq!(verdict(1, |_| calls.to_vec()), Some(1500));
             assert_eq!(verdict(1000, |_| calls.to_vec()), Some(2000));
         }
+    }
+
+    #[test]
+    fn only_an_epoch_that_would_fail_the_window_is_searched_for_stores() {
+        let mut polling = Polling::default();
+        for second in 0..3 {
+            let now = Duration::from_secs(second);
+            polling.note(OwnLock, now);
+            assert_eq!(polling.would_unlock_fail(), second == 2);
+            assert_eq!(polling.note(Unlock, now + TURN), second == 2);
+            polling.note(Store, now + TURN);
+        }
+    }
+
+    #[test]
+    #[should_panic = "the error is needless"]
+    fn a_loop_that_puts_and_works_on_what_it_loads_is_not_waiting() {
+        assert_eq!(verdict(100, |_| vec![Store, Unlock, OwnLock, Unlock]), None, "the error is needless");
     }
 
     #[test]

@@ -221,14 +221,13 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
     epochs.locks.insert(target, hold);
     epochs.is_fenced = false;
     drop(epochs);
-    if target == window.raw.comm().rank() {
-        window.raw.note_use(WindowUse::OwnLock);
-    }
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock(target, access) };
-    Ok(locked
+    locked
         .and_then(|()| window.raw.sync())
-        .map(|()| window.latest.set(target))
-        .inspect_err(|_| _ = lock(&window.epochs).locks.remove(&target))?)
+        .inspect_err(|_| _ = lock(&window.epochs).locks.remove(&target))?;
+    window.raw.note_lock(Some(target));
+    window.latest.set(target);
+    Ok(())
 }
 
 pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
@@ -237,12 +236,11 @@ pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
     epochs.refuse_second_epoch(all(window))?;
     (epochs.lock_all, epochs.is_fenced) = (Some(hold), false);
     drop(epochs);
-    window.raw.note_use(WindowUse::OwnLock);
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock_all() };
-    Ok(locked
-        .and_then(|()| window.raw.sync())
-        .map(|()| window.latest.set(LatestEpoch::ALL_LOCKED))
-        .inspect_err(|_| lock(&window.epochs).lock_all = None)?)
+    locked.and_then(|()| window.raw.sync()).inspect_err(|_| lock(&window.epochs).lock_all = None)?;
+    window.raw.note_lock(None);
+    window.latest.set(LatestEpoch::ALL_LOCKED);
+    Ok(())
 }
 
 /// The epoch ends last, so that no other thread can open the next while the lock is still this one's.
@@ -251,7 +249,7 @@ pub fn win_unlock(rank: c_int, window: Win) -> Result {
     let Some(target) = window.target(rank)? else { return Ok(()) };
     let Some(&hold) = lock(&window.epochs).locks.get(&target) else { return unmatched("MPI_Win_lock") };
     window.latest.end(target);
-    window.raw.note_use(WindowUse::Unlock);
+    window.raw.note_unlock(Some(target));
     let released = window.release(target, hold);
     lock(&window.epochs).locks.remove(&target);
     Ok(released?)
@@ -261,7 +259,7 @@ pub fn win_unlock_all(window: Win) -> Result {
     let window = rma::get(window)?;
     let Some(hold) = lock(&window.epochs).lock_all else { return unmatched("MPI_Win_lock_all") };
     window.latest.end(LatestEpoch::ALL_LOCKED);
-    window.raw.note_use(WindowUse::Unlock);
+    window.raw.note_unlock(None);
     let released = window.release_all(hold);
     lock(&window.epochs).lock_all = None;
     Ok(released?)

@@ -34,6 +34,13 @@ impl Attachments {
         empty.map(|index| self.empty.swap_remove(index)).is_some() || self.regions.remove(&address).is_some()
     }
 
+    /// The checksum of all the memory, unless that is over `most_bytes`.
+    pub fn checksum(&self, most_bytes: usize) -> Option<u32> {
+        let extend = |sum, region: &Region| region.extend_checksum(sum, 0, region.len());
+        let bytes: usize = self.regions.values().map(Region::len).sum();
+        (bytes <= most_bytes).then(|| self.regions.values().fold(0, extend))
+    }
+
     /// The memory of `runs`, if all of it is attached.
     pub fn find(&self, runs: Runs) -> Option<Region> {
         let (offset, region) = self.around(runs.address)?;

@@ -101,6 +101,7 @@ impl Window {
             has_shown_parts: false.into(),
             waits: Arc::default(),
             accumulating: Mutex::default(),
+            checksum_at_lock: Mutex::default(),
         };
         window.open();
         // Nobody has the window unless everybody could map it. The barrier may still fail for some only.

@@ -15,6 +15,7 @@ mod lock_all;
 mod locking;
 mod locks;
 mod neighbour;
+mod own_stores;
 mod shares;
 mod target;
 mod transfers;
@@ -111,6 +112,8 @@ pub struct Window {
     waits: Arc<Mutex<cycles::Waits>>,
     /// Held by the thread that has an accumulate lock, since locks know only ranks.
     accumulating: Mutex<()>,
+    /// That of this rank's part as it locked that, if [its stores](own_stores) are being looked for.
+    checksum_at_lock: Mutex<Option<u32>>,
 }
 
 impl Window {
@@ -178,7 +181,7 @@ impl Window {
         result
     }
 
-    /// Must come before each sync, flush or unlock that the program asks for. A loop of those must not outlast a silent member.
+    /// Must come before each sync or flush that the program asks for. A loop of those must not outlast a silent member.
     #[inline]
     pub fn note_use(&self, what: WindowUse) {
         if self.status.is_watched() {
