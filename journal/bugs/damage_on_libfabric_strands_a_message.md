@@ -10,6 +10,6 @@ Such a message was read as new. If it began a long record, the reader waited for
 **Fix.** A message for a position that the stream has passed ends the stream, and the channel connects again.
 
 **Test.** `a_message_that_the_provider_repeats_strands_no_other` hung in 3 runs of 3 before. Under the real damage, 3 jobs of about 45 hung before, and none of 90 after.
-One of the 90 ended with SIGSEGV, which was not traced. `make trials` runs [that damage](../../tests/trials/damage_on_libfabric_strands_a_message/run).
+One of the 90 ended with [SIGSEGV](damaged-header-crashes-the-provider.md). `make trials` runs [that damage](../../tests/trials/damage_on_libfabric_strands_a_message/run).
 
 **Cost.** One comparison for each message.

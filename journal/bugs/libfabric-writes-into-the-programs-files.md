@@ -16,5 +16,9 @@ If one stands for something else when the device is closed, the job fails.
 **Its connections.** A software provider makes those later, inside any poll, and a socket that the program had put on such a low number got its data.
 libfabric's imports of `socket` and `accept` now [lead to functions](../../crates/os/src/libfabric/sockets.rs) that move each one as high. `nor_does_it_make_its_connections_there` failed before. That costs four system calls for each connection.
 
-**Still open.** A program that puts a socket on one of those high numbers [gets the data](../../tests/known/libfabric_sends_to_the_programs_socket). No number is safe from `dup2` below the limit on files,
-and a check before each `send` would leave the same race as Shoal's own descriptors have. A provider that is a library of its own keeps low numbers.
+**Its high numbers.** A socket that the program put on one of those still got the data. libfabric's imports of the calls that read, write, accept, shut down and close now lead to the same file,
+which first compares the number's inode with that of the socket that libfabric made. The provider gets `EBADF`, and the channel connects again.
+`nor_does_it_touch_a_socket_that_the_program_puts_in_the_place_of_a_connection` failed before. That costs one `fstat` for each use of a socket, and nothing on an adapter's path for data.
+
+**Still open.** A thread or signal handler can [replace the number between the check and the use](../../tests/known/descriptor_replaced_between_two_calls). No library can prevent all such races: the kernel gives each new socket the lowest free number,
+and another thread can replace that before the next system call. A provider that is a library of its own has its own imports, and is neither moved nor checked.

@@ -39,6 +39,28 @@ static void takes_the_providers_numbers(void) {
     replace_local_sockets(6, 600);
 }
 
+/* The provider has to connect again, and may neither write to the program's socket, read from it, nor close it. */
+static void takes_the_providers_connections(void) {
+    int pair[2], taken[1024], count = 0;
+    char byte = 0;
+    transpose();
+    MPI_Barrier(MPI_COMM_WORLD);
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair);
+    send(pair[1], &byte, 1, 0);
+    for (int number = 3; rank == 0 && number < 1024; number++) {
+        struct sockaddr peer;
+        if (!getpeername(number, &peer, &(socklen_t){sizeof peer}) && peer.sa_family == AF_INET)
+            taken[count++] = dup2(pair[0], number);
+    }
+    CHECK(rank != 0 || count > 0, "the provider has no connection");
+    for (int round = 0; round < 10; round++)
+        MPI_Barrier(MPI_COMM_WORLD), transpose();
+    CHECK(recv(pair[1], &byte, 1, 0) == -1, "the socket was written to, or shut down");
+    CHECK(recv(pair[0], &byte, 1, 0) == 1, "the socket was read");
+    for (int i = 0; i < count; i++)
+        CHECK(is_local_socket(taken[i]), "%d was closed", taken[i]);
+}
+
 static char path[4096];
 static volatile int replacements;
 
@@ -64,6 +86,7 @@ static void races_with_an_open(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(takes_low_numbers), CASE(takes_the_providers_numbers), CASE(races_with_an_open)};
+    const Case cases[] = {CASE(takes_low_numbers), CASE(takes_the_providers_numbers),
+                          CASE(takes_the_providers_connections), CASE(races_with_an_open)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

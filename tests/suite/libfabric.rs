@@ -198,6 +198,11 @@ fn nor_does_it_make_its_connections_there() {
 }
 
 #[test]
+fn nor_does_it_touch_a_socket_that_the_program_puts_in_the_place_of_a_connection() {
+    replace_descriptors("takes_the_providers_connections").0.assert_passed();
+}
+
+#[test]
 fn a_message_that_the_provider_repeats_strands_no_other() {
     with_flaw(fabric("one_halo", "ofi:tcp").layout("2x1").env("STAGE", "0"), "repeats_a_message")
         .run()

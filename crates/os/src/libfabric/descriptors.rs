@@ -1,7 +1,7 @@
 //! The descriptors that a provider makes as it opens, by which it wakes itself and commands its adapter.
 //!
-//! It uses them unchecked, and they cannot be [moved](crate::file_limit) afterwards. So they are made to start beyond the numbers
-//! that programs reuse, and are checked before they are closed.
+//! It uses all but its [sockets](super::sockets) unchecked, and they cannot be [moved](crate::file_limit) afterwards.
+//! So they are made to start beyond the numbers that programs reuse, and are checked before they are closed.
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
@@ -44,7 +44,7 @@ pub fn first_number() -> RawFd {
     FIRST_PROVIDER_DESCRIPTOR.min(limit / 4) as RawFd
 }
 
-fn identity_at(number: RawFd) -> Option<Identity> {
+pub fn identity_at(number: RawFd) -> Option<Identity> {
     // SAFETY: this only asks, and fails for a closed number.
     fstat(unsafe { BorrowedFd::borrow_raw(number) }).ok().map(identity)
 }

@@ -81,7 +81,7 @@ impl Library {
             let handle = found(libc::dlopen(c"libfabric.so.1".as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL))?;
             let symbol =
                 |name: &CStr, version: &CStr| found(libc::dlvsym(handle, name.as_ptr(), version.as_ptr()));
-            super::sockets::raise(symbol(c"fi_version", c"FABRIC_1.0")?.addr());
+            super::sockets::guard(symbol(c"fi_version", c"FABRIC_1.0")?.addr());
             Ok(Self {
                 getinfo: mem::transmute::<*mut c_void, abi::GetInfo>(symbol(c"fi_getinfo", c"FABRIC_1.3")?),
                 dupinfo: mem::transmute::<*mut c_void, abi::DupInfo>(symbol(c"fi_dupinfo", c"FABRIC_1.3")?),
