@@ -169,6 +169,14 @@ fn a_receive_gets_its_message_if_a_handler_collects_it_or_frees_its_request() {
     }
 }
 
+#[test]
+fn so_does_one_that_is_freed_while_its_message_arrives() {
+    for layout in ["2x1", "1x2"] {
+        let run = Program::test("freed_in_a_handler").job("").layout(layout).run();
+        assert!(run.status.success() && run.stdout == "the data\n", "{run}");
+    }
+}
+
 /// Listing the C library first binds `exit` to it, as loading Shoal with `dlopen` does.
 #[test]
 fn a_program_that_has_the_c_librarys_exit_is_heard_before_its_older_thread_local_destructors() {

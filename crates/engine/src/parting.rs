@@ -164,6 +164,8 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn move_output_back(&mut self, request: Request) {
         self.bring_output_back(request);
         for MovedOutput { part, copy, buffer } in self.take_moved_outputs(request) {
+            // The transport may hold a place in the copy for the next fragment.
+            self.worker.release_buffers(part);
             self.worker.fabric.copy_back(&copy, &buffer, usize::MAX);
             let mut receives = self.comms.values_mut().flat_map(|comm| comm.incoming.buffers());
             if let Some((.., memory)) = receives.find(|receive| receive.0 == part) {
