@@ -1,13 +1,16 @@
-# With `mpi_f08`, an allocatable array of `real(10)` is summed as `real(16)` again
+# With `mpi_f08`, an allocatable array of `real(10)` was summed as `real(16)` again
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/allocatable_extended_reals_are_summed_as_quads) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code. 8e622f71 has it too, and b691b076 refused the call.
 
-**Symptom.** The program's only reduction is of an allocatable `real(10)` as `MPI_REAL16`. The file also has a `real(16)` that MPI never sees. The sum is garbage, with status 0. With an array of fixed size (`CONTROL=1`) it is refused.
+**How it showed.** The program's only reduction was of an allocatable `real(10)` as `MPI_REAL16`. The file also had a `real(16)` that MPI never saw. The sum was garbage, with status 0.
 
-**Promise.** P145. docs/fortran.md excepts only a program that "reduces both" kinds.
+**Cause.** A whole allocatable buffer costs its file the C descriptors. The plug-in then marked the program with every kind that the file had, and with both marks the datatype was believed.
 
-**Cause** (read). Since ee517888, any whole allocatable buffer costs its file the C descriptors (`suits_c_descriptors`). `note_unseen_kinds` (fortran/plugin/src/tree.rs) then marks every kind that the file has, and with both marks the datatype is believed.
+**Fix.** Those marks are deleted. The plug-in reads each operand's declared kind, and sends the file's calls of that procedure through [a stub](../../crates/mpi/fortran/plugin/src/stub.rs) that tells the library.
+So other files, other procedures and variables that are no operands neither excuse a call nor cast doubt on it.
 
-**Suggested fix.** Mark the declared kind of each operand where that is known. `has_plain_kind` already reads it.
+**Test.** `a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure`. Before the fix, its program got wrong sums of both kinds, with `mpif.h` and with `mpi_f08`.
 
-**Last release.** Wrong there too. b691b076 refused it.
+**Cost.** Each reduction from Fortran reads and resets a thread-local byte, and one through a stub makes one more call. Neither was measured. A file with a stub is not optimised at link time, as a marked one was not.
+
+[Three cases](wrong_format_of_16_bytes_goes_unseen.md) still go unseen.

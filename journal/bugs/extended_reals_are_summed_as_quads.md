@@ -13,3 +13,5 @@ A file that cannot have them, as with `mpif.h`, is marked with the kinds that it
 
 **Cost.** A marked file is not optimised at link time. With both marks, a right sum by the datatype of `MPI_Type_match_size` is refused, since the call equals the wrong one.
 With both marks a datatype that the program names itself is believed, as it is without the plug-in: refusing it would end every right sum of that kind.
+
+[Stubs](allocatable_extended_reals_are_summed_as_quads.md) have since replaced the marks.

@@ -9,6 +9,7 @@ The matrix is mostly rare forms. 155 of the 192 are calls without an interface, 
 from that of a right `fixed(1:2)` only in its address (measured). An independent trial showed that this ends the usual `character :: buffer(100)` of `MPI_Pack`, which is far more common than the fault.
 
 **Why it stays.** For the other faults, the buffers in doubt are all buffers: [the test](../../tests/known/flags_by_hand_pass_wrong_elements) passes an address that any right call might.
+No library can tell: a broadcast of `row` under `associate (row => u(2, :))` and the valid one of `u(2, 1)` give the same object file, byte for byte (gfortran 12.2, `mpif.h`, `-O2`).
 
 | Way | Outcome |
 |---|---|

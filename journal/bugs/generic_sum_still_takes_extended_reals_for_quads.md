@@ -12,4 +12,4 @@ Found by a model that wrote none of the code, testing the fixes to Fortran and P
 
 **Test.** `so_they_are_through_a_routine_that_takes_any_type`.
 
-**Still open.** Without the plug-in, or if the file with the reals makes neither call, nothing records the kind, and gfortran's descriptors of the two are the same: `tests/known/wrong_format_of_16_bytes_goes_unseen`.
+**Still open.** Without the plug-in, or if the file with the reals makes neither call, [nothing records the kind](wrong_format_of_16_bytes_goes_unseen.md).

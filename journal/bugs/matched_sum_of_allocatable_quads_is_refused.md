@@ -1,13 +1,13 @@
-# With `mpi_f08`, a right sum of an allocatable `real(16)` ends the job (a regression)
+# With `mpi_f08`, a right sum of an allocatable `real(16)` ended the job
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/matched_sum_of_allocatable_quads_is_refused) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code. It was a regression, never released.
 
-**Symptom.** The program sums an allocatable `real(16)` by the datatype of `MPI_Type_match_size`. The file also has a `real(10)` that MPI never sees. The job ends with "an operand may have another format of 16 bytes".
+**How it showed.** The program summed an allocatable `real(16)` by the datatype of `MPI_Type_match_size`. The file also had a `real(10)` that MPI never saw. The job ended with "an operand may have another format of 16 bytes".
 
-**Promise.** P59 and P158. The changelog gives a step only for `mpif.h`.
+**Cause.** The program was marked with every kind that the file had, and for calling `MPI_Type_match_size` beside a `real(10)`. Either put the datatype in doubt.
 
-**Cause** (read). Since ee517888, any whole allocatable buffer costs its file the C descriptors (`suits_c_descriptors`). `note_unseen_kinds` (fortran/plugin/src/tree.rs) then marks every kind that the file has, and the file also gets `matches_extended`. Either puts the datatype in doubt.
+**Fix.** The operands' [declared kinds](allocatable_extended_reals_are_summed_as_quads.md) decide. The second mark counts only if some operand has none.
 
-**Suggested fix.** Mark the declared kind of each operand where that is known, and let `matches_extended` count only if some operand's kind is not.
+**Test.** `a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure`. Before the fix, its program's matched sum of `real(16)` was refused.
 
-**Last release.** The sum is right there, and at b691b076.
+**Cost.** None beyond that fix's.

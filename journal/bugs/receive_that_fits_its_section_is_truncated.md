@@ -6,8 +6,9 @@ Found by a model that wrote none of the code, testing the fixes to Fortran and P
 
 **Cause.** `reach::cut` rounded the count down to whole elements.
 
-**Fix.** If the count must be cut, a datatype that only repeats a predefined one is replaced by that one.
+**Fix.** With a derived datatype, the C library [ends a receive's buffer](../../crates/mpi/src/address.rs) at the first byte that lies beyond the section. A longer message gives `MPI_ERR_TRUNCATE`.
+That serves nonblocking, persistent and matched receives too. A first fix, in the bindings, served only contiguous datatypes, and is deleted.
 
-**Test.** `a_blocking_call_that_reaches_beyond_a_section_with_gaps_fails`.
+**Test.** `a_receive_that_overstates_its_section_takes_just_the_messages_that_fit` compares 8,645 receives with those into a long array. Its program failed before.
 
-**Still open.** Other derived datatypes are still cut to whole elements: `tests/known/overstated_receive_is_cut_to_whole_elements`. A longer copy would need the binding to raise the truncation itself, which was not tried. The cut stays, since without it the call [overran its copy](blocking_call_overruns_its_copy.md).
+**Cost.** A comparison for each receive with a derived datatype. An overstated blocking one makes a datatype for its section, where it made a copy. Neither was measured.

@@ -10,4 +10,8 @@ Found by a model that wrote none of the code, testing the fixes to Fortran and P
 
 **Test.** `a_real_of_16_bytes_that_is_no_operand_casts_no_doubt`.
 
-**Still open.** The sum is refused if the program does reduce a `real(10)` without C descriptors: `tests/known/generic_sum_of_quads_is_refused`. Marks are the whole program's, so to let it pass would also pass that `real(10)` as `MPI_REAL16`, which is a wrong answer. Marks for each call were not tried.
+**Second fix.** The sum was still refused if any file reduced a `real(10)` without C descriptors. [Stubs](allocatable_extended_reals_are_summed_as_quads.md) have replaced the marks of the whole program.
+The test is `nor_does_one_that_another_file_reduces`, whose program was refused before.
+
+**Still open.** A dummy `type(*)` is taken to have a kind that its own file has, so a right sum of another [is refused](../../tests/known/untyped_quads_beside_extended_reals_are_refused).
+Its descriptor [equals that of a wrong call](wrong_format_of_16_bytes_goes_unseen.md), and an error is better than a wrong sum. [The manual](../../docs/fortran.md#reals-of-16-bytes) lists the two like cases.

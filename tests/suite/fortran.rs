@@ -191,6 +191,15 @@ fn a_file_compiles_for_this_machines_processor() {
 }
 
 #[test]
+fn a_file_is_checked_with_a_label_after_a_semicolon_and_when_it_is_compiled_twice() {
+    for flags in ["-DLABEL=10", "-DLABEL= -O2 -fcompare-debug"] {
+        let with = |buffer| compile("semicolon.F90", flags, buffer);
+        assert_eq!(with("-DBUFFER=names"), Ok(()), "{flags}");
+        assert!(with("-DBUFFER=names(2:3)").is_err_and(|it| it.contains("character(:)")), "{flags}");
+    }
+}
+
+#[test]
 fn in_no_binding_does_a_receive_buffer_with_a_vector_subscript_compile() {
     for (_, binding) in BINDINGS {
         let compiles = |choice| compile("components.F90", binding, choice).is_ok();
@@ -521,6 +530,11 @@ fn a_blocking_call_that_reaches_beyond_a_section_with_gaps_fails() {
 }
 
 #[test]
+fn a_receive_that_overstates_its_section_takes_just_the_messages_that_fit() {
+    passes("overstated", "-O0", "overstated.f90");
+}
+
+#[test]
 fn in_every_binding_reals_of_16_bytes_are_reduced_in_their_own_format_or_refused() {
     for binding in BINDINGS.map(|(_, flags)| flags).into_iter().chain(["-std=f2008 -O2 -flto"]) {
         for kinds in ["-DDIGITS=18", "-DDIGITS=30", "-DDIGITS=18 -DOTHER=30"] {
@@ -546,6 +560,30 @@ fn so_they_are_through_a_routine_that_takes_any_type() {
 #[test]
 fn a_real_of_16_bytes_that_is_no_operand_casts_no_doubt() {
     built_by_shell("check.f90 any_sum.f90 generic.F90 unsent.f90", MPIFORT, "-DKIND=16")("").assert_passed();
+}
+
+#[test]
+fn nor_does_one_that_another_file_reduces() {
+    built_by_shell("check.f90 any_sum.f90 both_kinds.f90 extended_sum.f90", MPIFORT, "-O0")("")
+        .assert_passed();
+}
+
+#[test]
+fn a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure() {
+    let others = ["-std=f2008 -O2 -flto -pipe -fno-plt", "-g -masm=intel -mcmodel=large -fPIC"];
+    for flags in BINDINGS.map(|(_, flags)| flags).into_iter().chain(others) {
+        for (kind, other) in [(10, 16), (16, 10)] {
+            let flags = format!("{flags} -DKIND={kind} -DOTHER={other}");
+            let run = built_by_shell("check.f90 operands.F90", MPIFORT, &flags);
+            for (datatype, its_kind) in [("real16", 16), ("matched", 16), ("long_double", 10)] {
+                if its_kind == kind {
+                    run(datatype).assert_passed();
+                } else {
+                    assert_refused(&run(datatype), "MPI_Allreduce: an operand may have another format");
+                }
+            }
+        }
+    }
 }
 
 #[test]

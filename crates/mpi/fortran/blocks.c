@@ -2,7 +2,7 @@
  * See src/sentinel.rs. Its global names are weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
-void mpi_shoal_note_flags(const void *address), mpi_shoal_note_operands(int kind), mpi_shoal_note_matches_extended(void);
+void mpi_shoal_note_flags(const void *address), mpi_shoal_note_matches_extended(void);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
@@ -23,10 +23,7 @@ __attribute__((weak, visibility("hidden"), alias("unpack"))) void shoal_own_unpa
 /* The plain mpif.h has this block, as does a file in which the plug-in has seen MPI_Sizeof without an interface. See src/intrinsic.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
 
-/* The plug-in gives these to a file whose operands may be of such a kind, and do not show it. See src/format.rs. */
-__attribute__((weak, visibility("hidden"))) extern char shoal_operands_10_[], shoal_operands_16_[];
-
-/* It gives this one to a file that has real(10) and calls MPI_Type_match_size. */
+/* The plug-in gives this one to a file that has real(10) and calls MPI_Type_match_size. See src/format.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_matches_extended_[];
 
 #define NOTE(block) \
@@ -53,10 +50,6 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_unknown_flags();
     if (shoal_unknown_flags_ || shoal_bare_sizeof_)
         mpi_shoal_note_bare_sizeof();
-    if (shoal_operands_10_)
-        mpi_shoal_note_operands(10);
-    if (shoal_operands_16_)
-        mpi_shoal_note_operands(16);
     if (shoal_matches_extended_)
         mpi_shoal_note_matches_extended();
 

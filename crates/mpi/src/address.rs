@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use shoal::datatype::Typemap;
-use shoal_os::{Region, Shape};
+use shoal_os::{Region, Shape, ShapeBuilder};
 
 use crate::abi::*;
 use crate::datatype::{self, Access};
@@ -107,6 +107,43 @@ impl Address {
         let writable = access == Access::Write;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_shape(self.0, count, typemap.extent_bytes(), typemap.shape(), writable) })
+    }
+
+    /// Like [`elements`](Self::elements), for a receive. In a section it ends at the first byte that lies beyond that.
+    #[inline(never)]
+    pub fn space(self, count: usize, typemap: &Typemap) -> Result<Region> {
+        if !is_in_section(self.0.addr()) {
+            return self.elements(count, typemap, Access::Write);
+        }
+        let (index, offset) = section_address::decode(self.0.addr());
+        let end = datatype::typemap_at(index)?.shape().bytes() as isize - offset;
+        let (shape, extent) = (typemap.shape(), typemap.extent_bytes());
+        // How many of a row end in time.
+        let fitting = |first_end: isize, count: usize, stride: isize| match stride {
+            _ if first_end > end => 0,
+            ..=0 => count,
+            _ => count.min(end.abs_diff(first_end) / stride as usize + 1),
+        };
+        let whole = fitting(typemap.true_lower_bound() + typemap.true_extent_bytes(), count, extent);
+        if whole == count || shape.bytes() == 0 || typemap.true_lower_bound() < 0 {
+            return self.in_section(count, extent, shape, Access::Write);
+        }
+        let (mut room, mut is_full) = (ShapeBuilder::default(), false);
+        room.push(0, whole, extent, shape);
+        shape.walk_tiled(whole as isize * extent, 0, 0..shape.bytes(), |runs| {
+            if is_full {
+                return;
+            }
+            let start = runs.address as isize;
+            let kept = fitting(start.saturating_add_unsigned(runs.bytes), runs.count, runs.stride);
+            room.push(start, kept, runs.stride, &Shape::dense(runs.bytes));
+            is_full = kept < runs.count;
+            if is_full {
+                let last = start + kept as isize * runs.stride;
+                room.push_run(last, (end - last).max(0) as usize);
+            }
+        });
+        self.in_section(1, 0, &room.finish(), Access::Write)
     }
 
     #[cold]

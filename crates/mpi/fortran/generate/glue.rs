@@ -279,12 +279,17 @@ impl Body {
 
     /// See `src/format.rs`.
     fn check_formats(&mut self, procedure: &Procedure) {
+        if procedure.has("Op") && procedure.has("buffer") {
+            self.before += "let operands = format::take_operands();";
+        }
         for Parameter { name, .. } in procedure.buffers().filter(|_| procedure.has("Op")) {
             let datatype = procedure.datatype_of(name).expect("an operand has a datatype");
             self.checks += &if procedure.takes_descriptors() {
-                format!("if {name}_is_used {{ format::check(op_c[0], {datatype}_c[0], Some({name})); }}")
+                format!(
+                    "if {name}_is_used {{ format::check(op_c[0], {datatype}_c[0], operands, Some({name})); }}"
+                )
             } else {
-                format!("format::check(op_c[0], {datatype}_c[0], None);")
+                format!("format::check(op_c[0], {datatype}_c[0], operands, None);")
             };
         }
         if procedure.name() == "Type_match_size" {

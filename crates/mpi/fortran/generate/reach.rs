@@ -77,13 +77,13 @@ pub fn cut_limit(procedure: &Procedure, Parameter { name, kind }: &Parameter) ->
     let is_receive = kind.direction == Direction::Out && procedure.has("Status") && !procedure.has("File");
     let (limit, datatype) =
         match (packed_size(procedure, name), procedure.count_of(name), procedure.datatype_of(name)) {
-            (Some(size), ..) => (size, "{ c::BYTE }".to_owned()),
+            (Some(size), ..) => (size, "c::BYTE".to_owned()),
             (_, Some(count), Some(datatype)) if is_receive => (count, format!("{datatype}_c[0]")),
             _ => return String::new(),
         };
     let (given, width, limit) = (value(limit), count_type(limit), limit.name);
     format!(
-        "let mut cut = (if {name}_is_used {{ reach::cut({name}, {given}, &mut {datatype}) }} else {{ {given} }}) as {width}; \
+        "let mut cut = (if {name}_is_used {{ reach::cut({name}, {given}, {datatype}) }} else {{ {given} }}) as {width}; \
          let {limit}: Ref = (&raw mut cut).cast();"
     )
 }

@@ -1,14 +1,15 @@
 //! Keeps a predefined operation from taking one format of 16-byte reals for the other.
 //!
-//! Only a C descriptor shows the kind, so the plug-in asks for those. A file that cannot have them gets a mark for each of the two
-//! kinds that it has, and an operand that shows no kind is judged by the marks of the whole program.
+//! Only a C descriptor shows the kind, so the plug-in asks for those. In a file that cannot have them, each reduction goes through
+//! a stub (`plugin/src/stub.rs`), which says what kinds that file gives that procedure.
 
-use std::ffi::c_int;
+use std::cell::Cell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::handle::{FIRST_MADE, Handle};
 use crate::number::{self, Contents, Number};
+use crate::operands::{EXTENDED, Operands, QUADRUPLE, UNDECLARED};
 use crate::{Ref, c, refuse, section};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -19,8 +20,10 @@ enum Format {
     Quadruple,
 }
 
-/// For each format, whether an operand that shows no kind may have it.
-static IS_MARKED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+thread_local! {
+    /// Those of the reduction that this thread is about to call.
+    static NEXT_OPERANDS: Cell<Operands> = const { Cell::new(UNDECLARED) };
+}
 
 /// Whether `MPI_Type_match_size` has given a quadruple datatype, which the program may have wanted for either format.
 static IS_MATCHED: AtomicBool = AtomicBool::new(false);
@@ -28,12 +31,16 @@ static IS_MATCHED: AtomicBool = AtomicBool::new(false);
 /// Whether a file that calls it has `real(10)`. The reduction may be in another, which names no kind.
 static MATCHES_EXTENDED: AtomicBool = AtomicBool::new(false);
 
-/// Called by `blocks.c`.
+/// Called by a stub.
 #[unsafe(no_mangle)]
-extern "C" fn mpi_shoal_note_operands(kind: c_int) {
-    if let Some(format) = Format::of_kind(kind as u8) {
-        IS_MARKED[format as usize].store(true, Relaxed);
-    }
+extern "C" fn mpi_shoal_note_operands(operands: Operands) {
+    NEXT_OPERANDS.set(operands);
+}
+
+/// Every reduction calls this once, so that no later one takes these operands for its own.
+#[inline]
+pub fn take_operands() -> Operands {
+    NEXT_OPERANDS.replace(UNDECLARED)
 }
 
 /// Called by `blocks.c`.
@@ -81,11 +88,14 @@ impl Format {
     }
 
     /// Whether a datatype of this format may be wrong for an operand that shows no kind.
-    fn is_in_doubt(self) -> bool {
-        let [has_extended, has_quadruple] = IS_MARKED.each_ref().map(|it| it.load(Relaxed));
+    fn is_in_doubt(self, operands: Operands) -> bool {
+        let [has_extended, has_quadruple, has_any] =
+            [EXTENDED, QUADRUPLE, UNDECLARED].map(|it| operands & it != 0);
         match self {
             Self::Extended => has_quadruple && !has_extended,
-            Self::Quadruple if IS_MATCHED.load(Relaxed) => has_extended || MATCHES_EXTENDED.load(Relaxed),
+            Self::Quadruple if IS_MATCHED.load(Relaxed) => {
+                has_extended || has_any && MATCHES_EXTENDED.load(Relaxed)
+            }
             Self::Quadruple => has_extended && !has_quadruple,
         }
     }
@@ -93,7 +103,7 @@ impl Format {
 
 /// Ends the job if an operand has, or may have, another format than its datatype. A call without an interface has no `descriptor`.
 #[inline]
-pub unsafe fn check(op: Handle, datatype: Handle, descriptor: Option<Ref>) {
+pub unsafe fn check(op: Handle, datatype: Handle, operands: Operands, descriptor: Option<Ref>) {
     if op >= FIRST_MADE || [c::REPLACE, c::NO_OP].contains(&op) {
         return;
     }
@@ -104,7 +114,7 @@ pub unsafe fn check(op: Handle, datatype: Handle, descriptor: Option<Ref>) {
     let Some(named) = Format::of(datatype) else { return };
     // SAFETY: the caller's contract.
     let held = descriptor.and_then(|it| Format::of_kind(unsafe { section::kind(it) }?));
-    if held.map_or_else(|| named.is_in_doubt(), |held| held != named) {
+    if held.map_or_else(|| named.is_in_doubt(operands), |held| held != named) {
         refuse(
             "an operand may have another format of 16 bytes than its datatype: MPI_REAL16 and MPI_Type_match_size are for \
              real(16), and MPI_LONG_DOUBLE for real(10); take the datatype from MPI_Type_create_f90_real or _complex",

@@ -20,6 +20,7 @@ mod kinds;
 mod list;
 mod number;
 mod object;
+mod operands;
 mod packing;
 mod profiler;
 mod reach;

@@ -1,9 +1,6 @@
 //! How far a call's data reach from the start of a buffer. C must not be given a copy of a section that is shorter than that.
 
-use std::ffi::c_int;
-
 use crate::handle::{Handle, PREDEFINED_TYPES};
-use crate::number::Contents;
 use crate::section::Section;
 use crate::{Ref, array, c};
 
@@ -67,34 +64,15 @@ pub fn of_typed_blocks(blocks: impl Iterator<Item = (i64, i64)>, datatypes: &[Ha
 }
 
 /// Cuts a count that is only a limit, as a receive's is, to what a section with gaps can hold.
-/// The section may end inside an element, so a datatype that only repeats a predefined one is replaced by that.
+/// The section may end inside an element of a derived datatype, so C cuts those.
 #[inline]
-pub unsafe fn cut(buffer: Ref, count: i64, datatype: &mut Handle) -> i64 {
+pub unsafe fn cut(buffer: Ref, count: i64, datatype: Handle) -> i64 {
     // SAFETY: the caller's contract.
     let Some(section) = (unsafe { Section::with_gaps(buffer) }) else { return count };
-    let room = |datatype| {
-        let layout = Layout::of(datatype).filter(|it| it.extent > 0)?;
+    let room = || {
+        let layout =
+            Layout::of(datatype).filter(|it| it.extent > 0 && PREDEFINED_TYPES.contains(&datatype))?;
         Some((section.bytes() as i64 - layout.reach(0, 1)?).div_euclid(layout.extent) + 1)
     };
-    let Some(most) = room(*datatype).filter(|&most| count > most.max(0)) else { return count };
-    if let Some(part) = repeated_part(*datatype)
-        && let Some(parts) = room(part).filter(|parts| (1..=c_int::MAX.into()).contains(parts))
-    {
-        *datatype = part;
-        return parts;
-    }
-    if most > 0 { most } else { count }
-}
-
-#[cold]
-fn repeated_part(datatype: Handle) -> Option<Handle> {
-    if PREDEFINED_TYPES.contains(&datatype) {
-        return Some(datatype);
-    }
-    let contents = Contents::of(datatype)?;
-    match contents.combiner {
-        c::COMBINER_CONTIGUOUS if contents.counts[0] == 0 => None,
-        c::COMBINER_CONTIGUOUS | c::COMBINER_DUP => repeated_part(*contents.datatypes.first()?),
-        _ => None,
-    }
+    room().filter(|&most| most > 0).map_or(count, |most| count.min(most))
 }

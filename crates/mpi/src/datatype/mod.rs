@@ -209,6 +209,17 @@ impl Type {
         self.region(address, count, Access::Write)
     }
 
+    /// The output of a receive. Its count is only a limit, and may overstate a Fortran section.
+    #[inline(always)]
+    pub fn space(self, address: Address, count: Count) -> Result<Region> {
+        let bytes = self.bytes(count)?;
+        match self.typemap {
+            // Rewrapped as in `get`.
+            Some(typemap) => Ok(address.space(count as usize, typemap)?),
+            None => address.output(bytes),
+        }
+    }
+
     /// Where element `index` is, in an array at `address`. That is what a displacement in a `v` call means.
     #[inline]
     pub fn displace(self, address: Address, index: Count) -> Address {

@@ -69,7 +69,7 @@ pub fn mrecv(
     }
     let (comm, claim) = MESSAGES.inspect(message.get(), Clone::clone)?;
     let receive = || {
-        let space = datatype::get_for(count, datatype)?.output(buffer, count)?;
+        let space = datatype::get_for(count, datatype)?.space(buffer, count)?;
         MESSAGES.remove(message.replace(MESSAGE_NULL))?;
         mode.perform(&comm, Action::ReceiveClaimed { claim, space }, Continuation::Receive)
     };

@@ -175,7 +175,7 @@ fn to_rank(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: Sen
 fn from_rank(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Receiving> {
     let (address, count, datatype) = buffer;
     let (datatype, tag) = (datatype::get_for(count, datatype)?, wanted_tag(tag)?);
-    Ok(Receiving { from: wanted_source(comm, from)?, tag, space: datatype.output(address, count)? })
+    Ok(Receiving { from: wanted_source(comm, from)?, tag, space: datatype.space(address, count)? })
 }
 
 /// A message to or from nobody, whose arguments must be valid all the same.

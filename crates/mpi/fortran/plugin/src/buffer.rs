@@ -1,5 +1,6 @@
 //! Works out from an argument's text what sort of buffer it is.
 
+use crate::operands::Operands;
 use crate::scope::{Declaration, Scopes};
 use crate::{intrinsic, syntax, tree};
 
@@ -54,8 +55,10 @@ pub struct Buffer {
     pub is_handed_on: bool,
     /// gfortran makes `transpose` by swapping the dimensions of a descriptor.
     pub is_transposed: bool,
-    /// Unlike the others, this one is sure: it is declared as numbers or logicals, and not as reals of 16 bytes.
-    pub has_plain_kind: bool,
+    /// Its kind, if it is a variable or a function's pointer that is declared as numbers or logicals.
+    pub kind: Option<Operands>,
+    /// It is a dummy `type(*)`.
+    pub has_assumed_type: bool,
     /// What `associate` makes of it.
     pub name: Option<Name>,
 }
@@ -147,6 +150,7 @@ impl Buffer {
             is_polymorphic: declared.has("CLASS"),
             is_class: declared.has("CLASS"),
             keeps_bounds: rank > 0,
+            kind: kind(&declared).filter(|_| is_pointer),
             ..Self::default()
         })
     }
@@ -190,9 +194,8 @@ impl Buffer {
                 buffer.is_polymorphic |= buffer.is_class;
                 buffer.has_deferred_length |= declared.has("DEFERRED");
                 buffer.is_c_pointer = declared.has("c_ptr") || declared.has("c_funptr");
-                buffer.has_plain_kind =
-                    ["INTEGER", "LOGICAL", "REAL", "COMPLEX"].iter().any(|it| declared.has(it))
-                        && tree::wide_kinds(&declared.0).is_empty();
+                buffer.has_assumed_type = declared.0.contains("TYPE(*)");
+                buffer.kind = kind(&declared).filter(|_| !buffer.has_assumed_type);
                 return Some(buffer);
             }
             let component;
@@ -263,6 +266,13 @@ impl Buffer {
         self.keeps_bounds = array.has("AS_ASSUMED_RANK") || array.has("CRAY-POINTEE");
         Some(self)
     }
+}
+
+fn kind(declared: &Declaration) -> Option<Operands> {
+    ["INTEGER", "LOGICAL", "REAL", "COMPLEX"]
+        .iter()
+        .any(|it| declared.has(it))
+        .then(|| tree::wide_kinds(&declared.0))
 }
 
 fn ranks(operands: &[&str], scopes: &Scopes) -> Option<Vec<usize>> {

@@ -1,6 +1,5 @@
 //! Runs `f951` again, with other arguments.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -11,7 +10,10 @@ use std::{env, fs, io};
 use tempfile::TempDir;
 
 use crate::code::{self, Code};
+use crate::operands::EXTENDED;
+use crate::printable;
 use crate::procedure::Procedure;
+use crate::stub::Stubs;
 use crate::tree::{self, Call};
 
 /// How the modules take buffers. gfortran passes some rightly only by its own descriptors, and some only by C's.
@@ -28,8 +30,8 @@ pub enum Descriptors {
 /// The options that are removed or looked at, and whose value is the next argument.
 const WITH_VALUE: [&str; 8] = ["-o", "-J", "-I", "-MD", "-MMD", "-MF", "-MT", "-MQ"];
 
-/// The options that a run leaves out if it is only to be read.
-const OUTPUTS: [&str; 3] = ["-o", "-fdump-", "-fc-prototypes"];
+/// The options that a run leaves out if it is only to be read. The last one's second pass prints no parse tree.
+const OUTPUTS: [&str; 4] = ["-o", "-fdump-", "-fc-prototypes", "-fcompare-debug"];
 
 /// For a file in which a call without an interface keeps an address. The library sees gfortran pack a section only if that is
 /// not done inline. And the optimiser would assume that no later call can reach the buffer.
@@ -145,7 +147,12 @@ impl Compiler {
 
     /// False if it fails, and has said why.
     pub fn compile(&self, descriptors: Descriptors, calls: &[Call]) -> io::Result<bool> {
-        let mut command = self.translation(descriptors, &[])?;
+        let stubs = Stubs::of(if self.assembly().is_some() { calls } else { &[] });
+        let draft = self.scratch.path().join("draft.s");
+        let mut command = self.translation(descriptors, if stubs.is_empty() { &[] } else { &["-o"] })?;
+        if !stubs.is_empty() {
+            command.arg("-o").arg(&draft);
+        }
         if calls.iter().any(Call::keeps_bare_address) {
             command.args(FOR_BARE_ADDRESSES);
         }
@@ -153,12 +160,15 @@ impl Compiler {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
-        if !self.marks(calls).is_empty() {
+        if !stubs.is_empty() || self.marks().next().is_some() {
             // Optimising at link time would drop what is added to the assembly.
             command.arg("-fno-lto");
         }
         let status = command.status()?;
         if status.success() {
+            if !stubs.is_empty() {
+                self.write_assembly(&stubs.put_into(&latin_1(&fs::read(draft)?)), false)?;
+            }
             self.add_to_assembly(calls)?;
         }
         status
@@ -168,26 +178,31 @@ impl Compiler {
     }
 
     /// The common blocks by which `blocks.c` tells the library what a call cannot show.
-    fn marks(&self, calls: &[Call]) -> BTreeSet<String> {
-        let operands = calls.iter().flat_map(|it| &it.unseen_kinds).map(|kind| format!("operands_{kind}"));
-        let others = [
-            self.has_bare_sizeof.then_some("bare_sizeof"),
-            self.matches_extended.then_some("matches_extended"),
-        ];
-        operands.chain(others.into_iter().flatten().map(String::from)).collect()
+    fn marks(&self) -> impl Iterator<Item = &str> {
+        let all = [(self.has_bare_sizeof, "bare_sizeof"), (self.matches_extended, "matches_extended")];
+        all.into_iter().filter_map(|(is_due, name)| is_due.then_some(name))
     }
 
     /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
     fn add_to_assembly(&self, calls: &[Call]) -> io::Result<()> {
         let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
         let mut lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
-        lines.extend(self.marks(calls).iter().map(|name| format!("\t.comm\tshoal_{name}_,4,4\n")));
-        match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
-            Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
-            Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
-                fs::File::options().append(true).open(assembly)?.write_all(lines.as_bytes())
-            }
-            _ => Ok(()),
+        lines.extend(self.marks().map(|name| format!("\t.comm\tshoal_{name}_,4,4\n")));
+        self.write_assembly(&lines, true)
+    }
+
+    /// Where the assembly goes, if there is any.
+    fn assembly(&self) -> Option<&OsString> {
+        let option = self.options.iter().rfind(|option| option[0] == "-o")?;
+        option.get(1).filter(|_| self.last("-fsyntax-only").is_none())
+    }
+
+    fn write_assembly(&self, text: &str, appends: bool) -> io::Result<()> {
+        match self.assembly().filter(|_| !text.is_empty()) {
+            Some(path) if path == "-" => io::stdout().write_all(&bytes_of(text)),
+            Some(path) if appends => fs::File::options().append(true).open(path)?.write_all(&bytes_of(text)),
+            Some(path) => fs::write(path, bytes_of(text)),
+            None => Ok(()),
         }
     }
 
@@ -212,7 +227,7 @@ impl Compiler {
         let Some(code) = output(translate.arg(code::OPTION))?.map(Code) else { return Ok(None) };
         self.has_bare_sizeof = code.callees().any(|name| ["mpi_sizeof", "pmpi_sizeof"].contains(&name));
         self.matches_extended = code.callees().any(|name| name.contains("mpi_type_match_size"))
-            && tree::wide_kinds(&code.0).contains(&10);
+            && tree::wide_kinds(&code.0) & EXTENDED != 0;
         let procedures = || code.callees().filter_map(Procedure::named);
         if procedures().next().is_none() {
             return Ok(Some(Vec::new()));
@@ -230,7 +245,7 @@ impl Compiler {
         let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
         let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
         for call in &mut calls {
-            call.note_unseen_kinds(&in_code, &in_tree);
+            call.note_operands(in_code, in_tree);
         }
         match procedures().find(|it| !seen.contains(it.specific_name)) {
             None => Ok(Some(calls)),
@@ -252,8 +267,7 @@ impl Compiler {
             None => latin_1(&fs::read(self.source())?),
         };
         let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
-        let text: String = text.lines().map(printable).collect();
-        fs::write(&copy, text.chars().map(|letter| letter as u8).collect::<Vec<_>>())?;
+        fs::write(&copy, bytes_of(&printable::of(&text)))?;
         Ok(copy)
     }
 }
@@ -274,6 +288,11 @@ fn latin_1(bytes: &[u8]) -> String {
     bytes.iter().copied().map(char::from).collect()
 }
 
+/// Undoes [`latin_1`].
+fn bytes_of(text: &str) -> Vec<u8> {
+    text.chars().map(|letter| letter as u8).collect()
+}
+
 /// What a run prints that generates no code. None if it fails.
 fn output(command: &mut Command) -> io::Result<Option<String>> {
     if !command.get_args().any(|it| it == "-E") {
@@ -281,22 +300,4 @@ fn output(command: &mut Command) -> io::Result<Option<String>> {
     }
     let output = command.args(["-fsyntax-only", "-w"]).stderr(Stdio::null()).output()?;
     Ok(output.status.success().then(|| latin_1(&output.stdout)))
-}
-
-/// Drops a directive, and gives the label of an `end if` or `end select` to a `continue`.
-fn printable(line: &str) -> String {
-    let statement =
-        line.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter.is_ascii_whitespace());
-    let label = &line[..line.len() - statement.len()];
-    let letters = statement.to_ascii_lowercase().replace([' ', '\t'], "");
-    if ["$acc", "$omp"]
-        .iter()
-        .any(|it| statement.get(1..5).is_some_and(|start| start.eq_ignore_ascii_case(it)))
-    {
-        "\n".to_owned()
-    } else if !label.trim().is_empty() && ["endif", "endselect"].iter().any(|it| letters.starts_with(it)) {
-        format!("{label}continue\n      {statement}\n")
-    } else {
-        format!("{line}\n")
-    }
 }

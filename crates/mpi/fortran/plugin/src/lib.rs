@@ -8,8 +8,12 @@ mod buffer;
 mod code;
 mod compiler;
 mod intrinsic;
+#[path = "../../src/operands.rs"]
+mod operands;
+mod printable;
 mod procedure;
 mod scope;
+mod stub;
 mod syntax;
 mod tree;
 mod verdict;

@@ -2,13 +2,16 @@
 
 use std::collections::HashSet;
 
-use crate::buffer::Buffer;
+use crate::buffer::{Buffer, Origin};
+use crate::operands::{EXTENDED, Operands, QUADRUPLE, UNDECLARED};
 use crate::procedure::Procedure;
 use crate::scope::{Scope, Scopes};
 use crate::syntax;
 
 pub struct Call {
     pub procedure: &'static Procedure,
+    /// As it is called, so perhaps that of a twin.
+    pub name: String,
     pub caller: String,
     pub has_c_descriptors: bool,
     pub has_all_arguments: bool,
@@ -18,29 +21,43 @@ pub struct Call {
     pub may_point_to_parts: bool,
     /// Whether a construct round it has a name that is [never set](crate::code::Code::unset_arrays). Any buffer may derive from that.
     pub is_under_unset_name: bool,
-    /// The kinds of 16 bytes that its operands may have without showing it.
-    pub unseen_kinds: Vec<u8>,
+    /// What its operands may be without showing it.
+    pub operands: Operands,
 }
 
 impl Call {
-    /// Any kind that the file has may be an operand's, unless all are declared otherwise.
+    /// An operand whose kind is not declared may have any that the file has.
     /// The code names the type of each descriptor, but not of each address.
-    pub fn note_unseen_kinds(&mut self, kinds_in_code: &[u8], kinds_in_tree: &[u8]) {
-        let are_plain = self.buffers.iter().all(|it| it.as_ref().is_ok_and(|it| it.has_plain_kind));
-        if self.procedure.has_operands && !self.has_c_descriptors && !are_plain {
-            self.unseen_kinds =
-                [kinds_in_code, if self.procedure.has_interface { &[] } else { kinds_in_tree }].concat();
+    pub fn note_operands(&mut self, kinds_in_code: Operands, kinds_in_tree: Operands) {
+        if !self.procedure.has_operands || self.has_c_descriptors {
+            return;
         }
+        let is_bare = !self.procedure.has_interface;
+        for buffer in self.buffers.iter().flatten() {
+            self.operands |= match (buffer.kind, buffer.origin) {
+                (Some(kind), _) => kind,
+                // It is combined into another buffer, which has the same kind.
+                (None, Origin::Constant | Origin::Value) if self.buffers.len() > 1 => 0,
+                // Its descriptor shows that it is no real.
+                (None, Origin::Variable) if !is_bare && !buffer.has_assumed_type => 0,
+                (None, _) => UNDECLARED | kinds_in_code | if is_bare { kinds_in_tree } else { 0 },
+            };
+        }
+    }
+
+    pub fn may_hide_its_format(&self) -> bool {
+        self.operands & (EXTENDED | QUADRUPLE) != 0
     }
 }
 
 /// The kinds of reals of 16 bytes that a parse tree or the generated code names.
-pub fn wide_kinds(text: &str) -> Vec<u8> {
+pub fn wide_kinds(text: &str) -> Operands {
     let spellings = ["(REAL ", "(COMPLEX ", "real(kind=", "complex(kind="];
-    [10, 16]
+    let is_named = |kind| spellings.iter().any(|it| text.contains(&format!("{it}{kind}")));
+    [(10, EXTENDED), (16, QUADRUPLE)]
         .into_iter()
-        .filter(|kind| spellings.iter().any(|it| text.contains(&format!("{it}{kind}"))))
-        .collect()
+        .filter_map(|(kind, bit)| is_named(kind).then_some(bit))
+        .sum()
 }
 
 #[derive(Default)]
@@ -168,12 +185,13 @@ impl Reader<'_> {
         let mut names = self.scopes.0.iter().flat_map(|scope| scope.selectors.keys());
         self.calls.push(Call {
             procedure,
+            name: name.to_owned(),
             caller,
             has_all_arguments: arguments.as_ref().is_some_and(|it| it.len() == procedure.arguments),
             has_c_descriptors: declared.has("BIND"),
             buffers: procedure.buffers.iter().map(buffer).collect(),
             may_point_to_parts: false,
-            unseen_kinds: Vec::new(),
+            operands: 0,
             is_under_unset_name: names.any(|name| self.unset_arrays.contains(&**name)),
         });
     }

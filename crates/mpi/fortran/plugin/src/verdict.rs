@@ -90,7 +90,7 @@ impl Call {
                 || self.procedure.keeps_addresses && looks_copied
         };
         self.procedure.has_interface
-            && (self.buffers.iter().flatten().any(needs) || !self.unseen_kinds.is_empty())
+            && (self.buffers.iter().flatten().any(needs) || self.may_hide_its_format())
     }
 
     pub fn keeps_bare_address(&self) -> bool {
