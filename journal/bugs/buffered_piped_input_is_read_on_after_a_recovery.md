@@ -6,6 +6,15 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Cause.** The header's read had drawn all those values into the runtime's buffer, so the pipe did not move.
 
-**Fix.** None. Emptying Fortran's buffer was tried, and [gave right models wrong input](recovery_drops_fortrans_buffered_input.md).
+**An attempt that was undone.** Emptying Fortran's buffer [gave right models wrong input](recovery_drops_fortrans_buffered_input.md).
 
-**Test.** [The case](../../tests/known/buffered_piped_input_is_read_on_after_a_recovery) is expected to fail.
+**Fix.** gfortran begins each `READ` of standard input with `fflush(stdin)`, which resets that stream's offset. A pipe has no use for the offset, so the loop puts a mark there.
+
+**Test.** `a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix.
+
+**Cost.** In the loop, `ftell` of a piped `stdin` fails with `EINVAL` in place of `ESPIPE`.
+
+## Still open
+
+- **Any other buffer**, such as [Python's](../../tests/known/buffered_piped_input_is_read_on_after_a_recovery). A read from it calls neither the kernel nor C's streams. It only moves an index in memory that the program has not protected, as any forgotten counter does.
+- **Fortran's buffer**, if it held all the rest of a closed pipe before the loop, and a pass has met the end. That takes a rest of at most 80 bytes. From outside the runtime, it is the valid model of `each_pass_may_read_a_pipe_that_was_empty_from_the_start`.

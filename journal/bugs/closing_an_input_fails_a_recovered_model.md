@@ -12,5 +12,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cost.** A page for each parked stream and recovery. A pass that rewinds only once it meets the end is now refused.
 
-**Still open.** A stream that can be written would put its output in that page, so it keeps both flaws. [A Fortran unit](../../tests/known/parked_unit_that_is_rewound_at_its_end) keeps the second: its buffers are private to the runtime,
-and a read of no bytes leaves neither an event nor a time of access that a later read would not leave too.
+**Still open.** A stream that can be written would put its output in that page, so it keeps both flaws. A Fortran unit is [watched in another way](parked_unit_that_is_rewound_at_its_end.md).

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing the clients.
 
 **Cause.** `INQUIRE(FILE=)` goes by the inode, and so names the same unit for each of the file's descriptors.
 
-**Fix.** The answer is checked with `FNUM`. If it is wrong, all numbers are tried. `FNUM` crashes for a unit that internal I/O has left over, and no field of `INQUIRE` tells one from a real unit. But its number is free, so the free numbers are taken during the search.
+**Fix.** The answer is checked with `FNUM`. If it is wrong, all numbers are tried. `FNUM` crashes for a unit that internal I/O has left over, so [those are skipped](commit_crashes_for_a_file_that_is_open_twice.md).
 
 **Test.** `a_commit_writes_out_each_unit_of_a_library_that_was_loaded_locally`, in [streams.rs](../../tests/suite/streams.rs).
 

@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Test.** `a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write` in [streams.rs](../../tests/suite/streams.rs).
 
-**Cost.** None. The search [remains unsafe](../../tests/known/commit_crashes_for_a_file_that_is_open_twice) for a program that has opened one file twice itself.
+**Cost.** None. The search itself [was mended later](commit_crashes_for_a_file_that_is_open_twice.md).

@@ -9,4 +9,6 @@ Found by a model that wrote none of the code, testing the resilient loop.
 **Tried, and undone.** A file that had grown counted as input while the program's place was within its old size. That [damaged the files of valid programs](recovery_parks_a_stream_that_grew_its_own_file.md),
 which is worse, since this model breaks a stated rule. An input that is opened for reading only is parked.
 
-**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/streams.rs) is expected to fail.
+**Fix.** A sequential unit is [watched where it stands](unit_that_was_read_to_its_end_is_not_watched.md), which needs no guess. That page has the cost, and what is still open.
+
+**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/streams.rs), which was expected to fail until then.

@@ -6,6 +6,15 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Cause.** A pipe that a pass has read [is withdrawn](standard_input_is_not_parked_by_a_recovery.md), and its stand-in is always readable.
 
-**Fix.** None. The same calls are made by a model that takes its forcing from the pipe, which would be wrong with status 0.
+**Fix.** Each commit notes whether the pipe has moved. One that has been idle since the restored checkpoint is withdrawn only until the next commit, and its stand-in is ready only when the pipe is.
+Leaving the pipe in place was rejected, since a model that reads its parameters in each pass would wait for ever.
 
-**Test.** [The case](../../tests/known/polling_standard_input_fails_after_a_recovery) is expected to fail. Take commands from a named pipe on another descriptor.
+**Test.** `a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix. `a_polled_pipe_loses_no_command_in_silence_and_hangs_no_reader` holds the other side.
+
+**Cost.** Three system calls in each commit, if standard input is a pipe.
+
+## Still open
+
+[A command between the restored checkpoint and the next commit](../../tests/known/polling_standard_input_fails_after_a_recovery) still fails the job.
+One that was read before the fault may have changed the state that is rolled back, and only the program knows whether it did. One that comes afterwards is read just as a pass would read its parameters.
+Take commands from a named pipe on another descriptor.

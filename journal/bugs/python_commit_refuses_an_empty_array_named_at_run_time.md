@@ -1,13 +1,14 @@
-# Python's `commit` calls an empty array dropped if its name is a variable (a regression)
+# Python's `commit` called an empty array dropped if its name was a variable (a regression)
 
-Found by a model that wrote none of the code. It is open, and [its test](../../tests/known/python_commit_refuses_an_empty_array_named_at_run_time) is expected to fail. No fix has been tried.
+Found by a model that wrote none of the code.
 
-**Symptom.** After `protect(**{name: numpy.empty(0)})`, the first `commit()` raises "the program has dropped the array", and the job fails. `protect(levels=numpy.empty(0))` works.
+**How it showed.** After `protect(**{name: numpy.empty(0)})`, the first `commit()` raised "the program has dropped the array".
 
-**Promise.** P108 (a count of 0). The changelog excepts an array that "was made in the call". Its step, to protect `None`, works.
+**Cause.** `protect` counts references to tell whether the program holds the array, and took the call's own dictionary for the program's.
 
-**Cause** (read). `protect` (mpi/python/shoal_checkpoint.py) counts references to tell whether the program holds the array. The call's own temporary dictionary is one more, and is gone by the commit.
+**Fix.** The count is compared with that of an object which is passed in the same way.
+Letting the first commit decide was rejected, since it would miss [a series that grows](python_commit_misses_a_series_that_began_empty.md) before that commit.
 
-**Suggested fix.** Let the first commit decide: an empty array that is unshared by then stands for `None`. Or name this form in the changelog.
+**Test.** The ways `unpacked` of `python_refuses_an_array_that_a_restore_would_not_bring_back` in [rollback.rs](../../tests/suite/rollback.rs). The valid one was seen to fail without the fix.
 
-**Last release.** It runs there, and at b691b076. It came with 9a1ae942.
+**Cost.** None. An empty array in a variable that is then rebound is still refused, since that series does just the same.

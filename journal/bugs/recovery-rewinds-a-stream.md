@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** Neither is guessed at. The stream is parked beyond its end, and a read there fails the next commit. Comparing places at commits was rejected: it misses an early fault, and refuses models that seek.
 A copy of the descriptor shows a stream that was closed where it was parked.
-A model that meets the end and then rewinds or reopens is not found out: that wipes out every trace of the read. It then has a spare's place, which is wrong only if it has kept its records.
+A model that meets the end and then rewinds or reopens is found out by later fixes, for [C](closing_an_input_fails_a_recovered_model.md) and [Fortran](parked_unit_that_is_rewound_at_its_end.md).
 
 **Test.** `a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record` in [rollback.rs](../../tests/suite/rollback.rs). The test of rewinding in mishaps.rs now demands the exact output if the model rewinds, and the error otherwise.
 

@@ -10,4 +10,15 @@ Found by a model that wrote none of the code, testing the resilient loop.
 (`recovery_puts_a_stray_byte_into_a_history`), or was refused (`appending_to_a_rewound_history_fails_after_a_recovery`). Both were right before. Parking it just at its end would be harmless,
 but a read there cannot be told from a rewind and a read of the whole.
 
-**Test.** [The case](../../tests/known/unit_that_was_read_to_its_end_is_not_watched) is expected to fail. `a_stream_that_was_read_to_its_end_may_be_appended_to` in [streams.rs](../../tests/suite/streams.rs) holds the history.
+**Fix.** A sequential unit stays where it is, and is [watched](parked_unit_that_is_rewound_at_its_end.md). The commit fails only if its first use was a read.
+
+**Test.** `a_unit_that_was_read_to_its_end_is_watched` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix. `a_stream_that_was_read_to_its_end_may_be_appended_to` and `a_watched_unit_may_be_closed_or_appended_to` hold the history.
+
+**Cost.** A model that follows a growing file of commands on such a unit, and never rewinds, is now refused after a recovery. Its first use is also a read at the end.
+
+## Still open
+
+Two kinds of file that can be written are [not watched](../../tests/known/writable_stream_hides_a_read). Moving them was tried twice, here and [for a file that has grown](input_that_has_grown_is_not_parked.md), and damaged files both times.
+
+- **A unit with stream access**, if it stands at its end or its file has changed. The runtime skips a `POS=` that names the present place, so a valid read looks like one that sets none.
+- **A C stream**, in those cases or if it is rewound at a false end. glibc aborts a process that gives a stream another table, and would put output in [the page that shows a read](closing_an_input_fails_a_recovered_model.md).

@@ -11,8 +11,12 @@ def model() -> None:
     field, series = np.zeros((3, 4)), np.zeros(0)
     if "received" in sys.argv:
         field = pickle.loads(pickle.dumps(field, protocol=5))
-    shoal_checkpoint.protect(field=field[1:], series=series, nothing=np.empty(0), no_part=np.zeros(3)[:0])
-    shoal_checkpoint.commit()
+    if "unpacked" in sys.argv:
+        shoal_checkpoint.protect(**{"field": field[1:], "series": series, "nothing": np.empty(0)})
+    else:
+        shoal_checkpoint.protect(field=field[1:], series=series, nothing=np.empty(0), no_part=np.zeros(3)[:0])
+    if "at_once" not in sys.argv:
+        shoal_checkpoint.commit()
     if sys.argv[1] == "rebound":
         field = field + 1
     elif sys.argv[1] == "grown":

@@ -1,4 +1,5 @@
 ! The main thread commits while another formats numbers into a string. There is no fault.
+! With an argument, it has the files `series`, `again` and `once_more` open.
 module basin
   use mpi_f08
   use omp_lib
@@ -8,6 +9,12 @@ contains
     integer, target :: step
     logical, volatile :: is_done
     character(40) :: text
+    integer :: unit
+    if (command_argument_count() > 0) then
+      open (10, file='series')
+      open (11, file='again')
+      open (newunit=unit, file='once_more')
+    end if
     step = 0
     is_done = .false.
     call MPIX_Checkpoint_protect('step', step, 1, MPI_INTEGER)

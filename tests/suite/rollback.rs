@@ -234,6 +234,9 @@ fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
     assert!(received.status.success(), "{received}");
     assert_failed(&run("rebound received"), "has dropped the array field");
     assert_failed(&run("grown"), "has dropped the array series");
+    let unpacked = run("moved unpacked");
+    assert!(unpacked.status.success(), "{unpacked}");
+    assert_failed(&run("grown unpacked at_once"), "has dropped the array series");
     assert_failed(&run("transposed"), "has changed its order in memory");
     assert_failed(&run("masked"), "has a mask");
 }

@@ -175,7 +175,6 @@ fn a_unit_with_stream_access_may_be_read_at_its_first_position() {
 }
 
 #[test]
-#[should_panic(expected = "ended with exit status: 0")]
 fn an_input_that_another_program_appends_to_is_not_taken_for_output() {
     assert_failed(&read_sources(&sources_in_fortran(), "exec $0 13"), "a read has found nothing");
 }
@@ -202,14 +201,24 @@ fn fortran_keeps_what_it_has_read_ahead_of_a_pipe() {
     assert!(run.status.success() && run.stdout.matches("last 2").count() == 3, "{run}");
 }
 
-#[test]
-fn a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write() {
+#[track_caller]
+fn commits_beside_internal_writes(command: &str) {
     let (site, program) =
         (Site::new(), Program::fortran("formatting_thread", "-fopenmp tests/programs/formatting_thread.f90"));
-    std::fs::write(site.path("script"), format!("exec {} > log 2>&1", program.path().display())).unwrap();
+    std::fs::write(site.path("script"), command.replace("$0", program.path().to_str().unwrap())).unwrap();
     let run =
         site.job("SHOAL_CHECKPOINT_INTERVAL=1h", &Program::at("/bin/bash"), "script").layout("1x1").run();
     assert!(run.status.success(), "{run}");
+}
+
+#[test]
+fn a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write() {
+    commits_beside_internal_writes("exec $0 > log 2>&1");
+}
+
+#[test]
+fn a_commit_with_one_file_on_several_units_outlives_another_threads_internal_write() {
+    commits_beside_internal_writes("touch series; ln series again; ln series once_more; exec $0 opens");
 }
 
 #[test]
@@ -218,4 +227,76 @@ fn a_recovery_leaves_a_stream_that_has_grown_its_own_file_in_place() {
     let run = run(&site, &Program::test("progress_file"), "crash");
     assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
     assert_eq!(site.path("progress").metadata().unwrap().len(), "has done step 30\n".len() as u64, "{run}");
+}
+
+fn run_habit(command: &str) -> Run {
+    read_sources(
+        &Program::fortran("unit_habits", "tests/programs/unit_habits.f90"),
+        &format!("exec $0 {command}"),
+    )
+}
+
+const WATCHED_UNITS: [&str; 5] = [
+    "read formatted sequential",
+    "read unformatted sequential",
+    "read unformatted stream",
+    "readwrite formatted sequential",
+    "readwrite unformatted sequential",
+];
+
+#[test]
+fn a_unit_that_was_read_to_its_end_is_watched() {
+    for unit in WATCHED_UNITS {
+        assert_failed(&run_habit(&format!("again {unit}")), "a read has found nothing");
+        assert_eq!(run_habit(&format!("rewinds {unit}")).value("level"), "10");
+    }
+}
+
+#[test]
+fn neither_rewinding_nor_reopening_a_unit_hides_a_read() {
+    for unit in WATCHED_UNITS {
+        for habit in ["cycles", "reopens"] {
+            assert_failed(&run_habit(&format!("{habit} {unit}")), "a read has found nothing");
+        }
+    }
+}
+
+#[test]
+fn a_watched_unit_may_be_closed_or_appended_to() {
+    for unit in WATCHED_UNITS {
+        assert_eq!(run_habit(&format!("closes {unit}")).value("level"), "10");
+        if unit.starts_with("readwrite") {
+            assert_eq!(run_habit(&format!("appends {unit}")).value("level"), "15");
+        }
+    }
+}
+
+#[test]
+fn a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it() {
+    assert_failed(&run_habit("sips < <(cat sources)"), "a read has found nothing");
+}
+
+#[test]
+fn each_pass_may_read_a_pipe_that_was_empty_from_the_start() {
+    assert_eq!(run_habit("sips < <(true)").value("level"), "0");
+}
+
+#[test]
+fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
+    assert_eq!(read_sources(&Program::test("commands"), "exec $0 3 13 29 40 55").value("commands"), "5");
+}
+
+#[test]
+fn a_polled_pipe_loses_no_command_in_silence_and_hangs_no_reader() {
+    for command in ["exec $0 3 32", "WAITS=1 exec $0 0"] {
+        assert_failed(&read_sources(&Program::test("commands"), command), "a read has found nothing");
+    }
+}
+
+#[test]
+fn a_recovery_closes_a_unit_on_the_null_device() {
+    for output in ["", "> /dev/null"] {
+        let run = run_habit(&format!("discards < /dev/null {output}"));
+        assert!(run.status.success(), "{run}");
+    }
 }

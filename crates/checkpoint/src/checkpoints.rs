@@ -357,6 +357,11 @@ impl<'job> Checkpoints<'job> {
         Ok(())
     }
 
+    /// The number of the checkpoint that was last committed or restored, or else 0.
+    pub fn latest_number(&self) -> u64 {
+        self.latest.number
+    }
+
     /// The name of the folder in which this job writes its checkpoints.
     pub fn folder_name(&self) -> OsString {
         run_name(self.comm.job_id())

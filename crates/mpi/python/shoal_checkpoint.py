@@ -1,6 +1,7 @@
 """Shoal's resilient loop and its checkpoints, for programs that use mpi4py. See docs/recovery.md."""
 
 import ctypes
+import dis
 import sys
 from array import ArrayType
 from collections.abc import Callable
@@ -91,7 +92,11 @@ def _references(**arguments: Any) -> int:
 
 def protect(**arrays: Any) -> None:
     """Restores each array in place, and has every commit save it. To put another under its name, first give None."""
-    held = {name for name in arrays if sys.getrefcount(arrays[name]) > _references(unshared=object())}
+    # A call with `**` holds each argument more often than a plain one, so the unshared object is passed in the same way.
+    caller = sys._getframe().f_back
+    is_unpacked = caller and dis.opname[caller.f_code.co_code[caller.f_lasti]] == "CALL_FUNCTION_EX"
+    unshared = _references(**{"unshared": object()}) if is_unpacked else _references(unshared=object())
+    held = {name for name in arrays if sys.getrefcount(arrays[name]) > unshared}
     for name, array in arrays.items():
         view = MPI.buffer.frombuffer(bytearray() if array is None else array, readonly=False)
         datatype = MPI.BYTE

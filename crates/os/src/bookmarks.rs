@@ -3,17 +3,20 @@
 //! A pass that reads on without setting its place may expect the start, as a new process has, or the place that it had reached.
 //! Nothing tells which, and a wrong guess gives it the wrong records. So the stream is *parked* beyond the end of its file.
 //! That is harmless to a pass that sets its place, and any other reads nothing and is found out.
+//! One that may be written next must stay where it is. If that is a sequential unit, it is still [watched](crate::unit_watch).
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::{Mutex, MutexGuard};
 
 use crate::descriptor::{Checked, above_standard};
 use crate::exit::with_streams_of;
 use crate::fortran_units::Units;
-use crate::open_files::{OpenFile, borrow, check, list_from};
-use crate::piped_input::{self, Gauge, Withdrawn};
+use crate::open_files::{OpenFile, borrow, check, list_regular};
+use crate::piped_input::{self, PipedInput};
 use crate::tripwire::Tripwire;
+use crate::unit_watch::UnitWatch;
 
 /// How far beyond the end a stream is parked if only other programs can make its file grow.
 const ROOM_TO_GROW_BYTES: i64 = 1 << 30;
@@ -27,8 +30,8 @@ pub struct Bookmarks {
     /// The place that each had reached then.
     starts: Vec<(OpenFile, i64)>,
     parked: Vec<Parked>,
-    piped_input: Option<Gauge>,
-    withdrawn: Option<Withdrawn>,
+    watched: Vec<(OpenFile, &'static UnitWatch)>,
+    piped_input: Option<Mutex<PipedInput>>,
 }
 
 struct Parked {
@@ -41,10 +44,12 @@ struct Parked {
     /// gfortran's runtime usually moves the descriptor only when the unit is next used, which then shows.
     is_descriptor_behind: bool,
     tripwire: Option<Tripwire>,
+    /// Its watch tells whether it has been read.
+    is_watched: bool,
 }
 
 fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
-    let mut files = list_from(libc::STDIN_FILENO, spared)?;
+    let mut files = list_regular(spared)?;
     files.retain(|file| !matches!(file.descriptor, libc::STDOUT_FILENO | libc::STDERR_FILENO));
     Ok(files)
 }
@@ -54,48 +59,75 @@ impl Bookmarks {
     pub fn take() -> io::Result<Self> {
         let files = list(OsStr::new(""))?.into_iter();
         let starts = files.filter_map(|file| tell(&file).map(|offset| (file, offset))).collect();
-        Ok(Self { starts, parked: Vec::new(), piped_input: Gauge::read(), withdrawn: None })
+        Ok(Self {
+            starts,
+            parked: Vec::new(),
+            watched: Vec::new(),
+            piped_input: PipedInput::find().map(Mutex::new),
+        })
     }
 
-    /// Parks those that have been read since, and not written. See [`sync_all`](crate::open_files::sync_all) for `spared`.
-    pub fn park_moved(&mut self, spared: &OsStr) -> io::Result<()> {
+    fn piped_input(&self) -> Option<MutexGuard<'_, PipedInput>> {
+        self.piped_input.as_ref().map(|input| input.lock().expect("nothing panics under it"))
+    }
+
+    /// For a pass that goes on from `checkpoint`. Parks those that have been read in the loop, and not written.
+    /// See [`sync_all`](crate::open_files::sync_all) for `spared`.
+    pub fn park_moved(&mut self, checkpoint: u64, spared: &OsStr) -> io::Result<()> {
         let files = list(spared)?;
         // The program may have kept what a failed pass has read from no known place.
         self.parked.retain(|parked| parked.is_tripped() || parked.is_in_place(&files));
+        self.watched.retain(|(_, watch)| watch.is_unused() || watch.is_tripped());
         for file in files {
-            if let Some(offset) = self.place_if_only_read(&file) {
-                let gap_bytes = if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
-                self.parked.extend(Parked::new(file, offset, gap_bytes)?);
-            }
+            let Some((offset, may_be_output)) = self.place_if_moved(&file) else { continue };
+            let gap_bytes = if file.is_writable() { 1 } else { ROOM_TO_GROW_BYTES };
+            let parked = if may_be_output { None } else { Parked::new(file.clone(), offset, gap_bytes)? };
+            // With stream access, a `POS=` that names the unit's own place looks like none.
+            let watch = Units::find()
+                .and_then(|units| units.unit_of(&file))
+                .filter(|&(runtime, unit)| parked.is_some() || runtime.is_sequential(unit))
+                .filter(|_| ask_stream(&file, drop).is_none())
+                .and_then(|(runtime, unit)| UnitWatch::set(runtime, unit));
+            self.parked.extend(parked.map(|parked| Parked { is_watched: watch.is_some(), ..parked }));
+            self.watched.extend(watch.map(|watch| (file, watch)));
         }
-        if self.withdrawn.is_none() && self.piped_input.as_ref().is_some_and(Gauge::has_moved) {
-            self.withdrawn = Some(Withdrawn::new()?);
-        }
-        Ok(())
+        self.piped_input().map_or(Ok(()), |mut input| input.go_back_to(checkpoint))
     }
 
-    fn place_if_only_read(&self, file: &OpenFile) -> Option<i64> {
+    /// Also says whether it may be output. `None` for one that an earlier recovery has seen to.
+    fn place_if_moved(&self, file: &OpenFile) -> Option<(i64, bool)> {
         let (old, start) = self.starts.iter().find(|(old, _)| is_same(old, file))?;
         let offset = tell_if_watchable(file)?;
         let is_written = (old.bytes, old.changed_at) != (file.bytes, file.changed_at);
         // One that stands at its end may be about to be written, and parking would then damage its file.
-        let is_output = is_written || offset == file.bytes;
-        let is_parked = self.parked.iter().any(|parked| is_same(&parked.file, file));
-        (offset != *start && !is_parked && !(is_output && file.is_writable())).then_some(offset)
+        let may_be_output = (is_written || offset == file.bytes) && file.is_writable();
+        let mut seen = self.parked.iter().map(|it| &it.file).chain(self.watched.iter().map(|it| &it.0));
+        (offset != *start && !seen.any(|other| is_same(other, file))).then_some((offset, may_be_output))
+    }
+
+    /// For a pass that is about to commit `checkpoint`, and has passed [`check_unread`](Self::check_unread).
+    pub fn note_commit(&self, checkpoint: u64) -> io::Result<()> {
+        self.piped_input().map_or(Ok(()), |mut input| input.note_commit(checkpoint))
     }
 
     /// What the program must do about one that is parked.
     pub fn advice(&self) -> Option<String> {
-        self.parked.first().map(Parked::advice)
+        self.parked.first().map(|parked| advice(&parked.file))
     }
 
     /// Fails if the program has tried to read one where it was parked, or has closed one there that could not show that.
     pub fn check_unread(&self, spared: &OsStr) -> io::Result<()> {
+        if let Some((file, _)) = self.watched.iter().find(|(_, watch)| watch.is_tripped()) {
+            return Err(io::Error::other(format!(
+                "a read has found nothing, or a doubtful record: {}",
+                advice(file)
+            )));
+        }
         let files = if self.parked.is_empty() { Vec::new() } else { list(spared)? };
         let complaint = match self.parked.iter().find(|parked| parked.may_have_been_read(&files)) {
-            Some(parked) if parked.is_tripped() => format!(": {}", parked.advice()),
-            Some(parked) => format!(", or may have before a close: {}", parked.advice()),
-            None if self.withdrawn.as_ref().is_some_and(Withdrawn::has_been_read) => {
+            Some(parked) if parked.is_tripped() => format!(": {}", advice(&parked.file)),
+            Some(parked) => format!(", or may have before a close: {}", advice(&parked.file)),
+            None if self.piped_input().is_some_and(|input| input.has_missed_a_read()) => {
                 format!(": {}", piped_input::ADVICE)
             }
             None => return Ok(()),
@@ -108,7 +140,7 @@ impl Bookmarks {
         let files = if self.parked.is_empty() { Vec::new() } else { list(OsStr::new(""))? };
         let mut unused = self.parked.iter().filter(|parked| parked.is_in_place(&files));
         unused.try_for_each(|parked| seek(&parked.file, parked.former_offset))?;
-        self.withdrawn.as_ref().map_or(Ok(()), Withdrawn::put_back)
+        self.piped_input().map_or(Ok(()), |mut input| input.put_back())
     }
 }
 
@@ -127,14 +159,15 @@ impl Parked {
         let tripwire = ask_stream(&file, |stream| unsafe { Tripwire::set(stream) }).flatten();
         // The tripwire's byte counts as one that has yet to be read.
         let offset = beyond - i64::from(tripwire.is_some());
-        Ok(Some(Self { file, offset, former_offset, _witness: witness, is_descriptor_behind, tripwire }))
-    }
-
-    fn advice(&self) -> String {
-        format!(
-            "a recovery forgets the place in {}, so every pass must rewind it or seek",
-            self.file.path.display()
-        )
+        Ok(Some(Self {
+            file,
+            offset,
+            former_offset,
+            _witness: witness,
+            is_descriptor_behind,
+            tripwire,
+            is_watched: false,
+        }))
     }
 
     fn is_tripped(&self) -> bool {
@@ -147,8 +180,8 @@ impl Parked {
     }
 
     fn may_have_been_read(&self, files: &[OpenFile]) -> bool {
-        if self.is_tripped() {
-            return true;
+        if self.is_tripped() || self.is_watched {
+            return !self.is_watched;
         }
         let Some(file) = files.iter().find(|file| is_same(file, &self.file)) else {
             // A program that has opened the file again has chosen its start.
@@ -169,6 +202,10 @@ impl Parked {
             && first_new != [0]
             && self.offset == self.file.bytes + 1
     }
+}
+
+fn advice(file: &OpenFile) -> String {
+    format!("a recovery forgets the place in {}, so every pass must rewind it or seek", file.path.display())
 }
 
 fn seek(file: &OpenFile, offset: i64) -> io::Result<()> {

@@ -7,16 +7,22 @@ use std::{io, mem, ptr};
 use crate::exit::objects::{self, Listing, Object};
 use crate::limits::{FORTRAN_UNITS, HIGH_FORTRAN_UNITS};
 use crate::open_files;
+use crate::unit_watch::Stream;
 
 const HAS_IOSTAT: c_int = 1 << 5;
 const HAS_NUMBER: c_int = 1 << 9;
 const HAS_FILE: c_int = 1 << 14;
+const HAS_ACCESS: c_int = 1 << 15;
 const HAS_POSITION: c_int = 1 << 18;
+const HAS_MORE_FLAGS: c_int = 1 << 31;
+const MORE_HAS_SHARE: c_int = 1 << 9;
 const OPEN_HAS_FILE: c_int = 1 << 8;
-const OPEN_HAS_NEW_UNIT: c_int = 1 << 23;
-const READ_HAS_FORMAT_AND_ADVANCE: c_int = 3 << 12;
+const READ_HAS_SIZE: c_int = 1 << 10;
+const READ_HAS_FORMAT: c_int = 1 << 12;
+const READ_HAS_ADVANCE: c_int = 1 << 13;
 const READ_HAS_POSITION: c_int = 1 << 17;
 const FIRST_NEW_UNIT: c_int = -10;
+const INPUT_UNIT: c_int = 5;
 const NO_UNIT: c_int = -1;
 
 /// `st_parameter_common`, which is part of libgfortran's ABI. A statement reads only those further fields that its flags name.
@@ -48,8 +54,7 @@ struct OpenParameters {
     record_length: i64,
     file_bytes: usize,
     file: *const u8,
-    status_to_asynchronous: [[usize; 2]; 14],
-    new_unit: *mut c_int,
+    rest: [usize; 40],
 }
 
 /// The start of `st_parameter_inquire`.
@@ -61,23 +66,41 @@ struct Parameters {
     named_to_position: [usize; 4],
     file: *const u8,
     file_bytes: usize,
-    access_to_blank: [usize; 6],
+    access_bytes: usize,
+    access: *mut u8,
+    form_and_blank: [usize; 4],
     position: *mut u8,
     position_bytes: usize,
+    action_to_convert: [[usize; 2]; 12],
+    more_flags: c_int,
+    asynchronous_to_stream: [usize; 15],
+    share_bytes: usize,
+    share: *mut u8,
 }
 
 /// `st_parameter_dt`, whose end is the runtime's own scratch space.
 #[repr(C)]
 struct ReadParameters {
     common: Common,
-    record_to_descriptor: [usize; 4],
+    record: i64,
+    size: *mut i64,
+    length_and_descriptor: [usize; 2],
     format: *const u8,
     format_bytes: usize,
     advance_bytes: usize,
     advance: *const u8,
     internal_unit_to_id: [usize; 5],
     position: i64,
+    asynchronous_to_transfer: [usize; 15],
+    unit_record: *mut UnitRecord,
     rest: [usize; 128],
+}
+
+/// The start of `gfc_unit`.
+#[repr(C)]
+pub(crate) struct UnitRecord {
+    number: c_int,
+    pub stream: *mut Stream,
 }
 
 type Read = unsafe extern "C" fn(*mut ReadParameters);
@@ -173,7 +196,7 @@ impl Runtime {
     fn set_stream_position(self, unit: c_int, offset: i64) {
         let Some([begin, end]) = self.read else { return };
         let (format, advance) = ("()", "no");
-        for form in [0, READ_HAS_FORMAT_AND_ADVANCE] {
+        for form in [0, READ_HAS_FORMAT | READ_HAS_ADVANCE] {
             let mut iostat = 0;
             // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
             unsafe {
@@ -192,25 +215,70 @@ impl Runtime {
         }
     }
 
-    fn has_met_end(self, unit: c_int) -> bool {
-        let (mut iostat, mut position) = (0, [0; 6]);
+    /// Lends the locked record of a connected unit, inside a `READ` that the runtime refuses for its `ADVANCE=` without a format.
+    pub fn with_record<T>(
+        self,
+        unit: c_int,
+        has_size: bool,
+        act: impl FnOnce(*mut UnitRecord) -> T,
+    ) -> Option<T> {
+        let [begin, end] = self.read?;
+        let (mut iostat, mut size, advance) = (0, 0, "no");
+        // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
+        unsafe {
+            let mut parameters = ReadParameters {
+                common: Common::new(
+                    READ_HAS_ADVANCE | if has_size { READ_HAS_SIZE } else { 0 },
+                    unit,
+                    &mut iostat,
+                ),
+                size: &mut size,
+                advance_bytes: advance.len(),
+                advance: advance.as_ptr(),
+                ..mem::zeroed()
+            };
+            begin(&mut parameters);
+            let record = parameters.unit_record;
+            let result = (!record.is_null() && (*record).number == unit).then(|| act(record));
+            end(&mut parameters);
+            result
+        }
+    }
+
+    /// The start of the one answer that the flags ask for.
+    fn ask(self, unit: c_int, flags: c_int, more_flags: c_int) -> [u8; 6] {
+        let (mut iostat, mut answer) = (0, [0; 6]);
+        let (bytes, start) = (answer.len(), answer.as_mut_ptr());
         // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
         unsafe {
             (self.inquire)(&mut Parameters {
-                common: Common::new(HAS_POSITION, unit, &mut iostat),
-                position: position.as_mut_ptr(),
-                position_bytes: position.len(),
+                common: Common::new(flags | HAS_MORE_FLAGS, unit, &mut iostat),
+                more_flags,
+                access: start,
+                access_bytes: bytes,
+                position: start,
+                position_bytes: bytes,
+                share: start,
+                share_bytes: bytes,
                 ..mem::zeroed()
             });
         }
-        position == *b"APPEND"
+        answer
+    }
+
+    pub fn is_sequential(self, unit: c_int) -> bool {
+        self.ask(unit, HAS_ACCESS, 0) == *b"SEQUEN"
+    }
+
+    pub fn has_input_ended(self) -> bool {
+        // SAFETY: no unit of that number is left over from internal I/O.
+        self.descriptor_of
+            .is_some_and(|descriptor_of| unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO)
+            && self.ask(INPUT_UNIT, HAS_POSITION, 0) == *b"APPEND"
     }
 
     pub fn rewind_input(self) {
-        const INPUT_UNIT: c_int = 5;
-        let Some(descriptor_of) = self.descriptor_of else { return };
-        // SAFETY: no unit of that number is left over from internal I/O.
-        if unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO && self.has_met_end(INPUT_UNIT) {
+        if self.has_input_ended() {
             let _ = execute(self.rewind, INPUT_UNIT, None);
         }
     }
@@ -247,55 +315,36 @@ impl Runtime {
         let Some(descriptor_of) = self.descriptor_of else { return Some(of_same_file) };
         // SAFETY: it crashes only for a unit that is left over from internal I/O, and is given none.
         let is_it = |unit: &c_int| unsafe { descriptor_of(unit) } == descriptor;
-        // The standard units come first, since the search is unsafe beside another thread's internal I/O.
-        [of_same_file, 0, 5, 6]
-            .into_iter()
-            .find(is_it)
-            .or_else(|| self.find_new_unit(is_it))
-            .or_else(|| (0..HIGH_FORTRAN_UNITS).find(is_it))
+        let new_units =
+            (FORTRAN_UNITS.start..=FIRST_NEW_UNIT).rev().filter(|&unit| self.has_shared_file(unit));
+        [of_same_file, 0, 5, 6].into_iter().chain(new_units).chain(0..HIGH_FORTRAN_UNITS).find(is_it)
     }
 
-    /// Searches the units of `NEWUNIT=`. What internal I/O has left over looks like one, but its number is free.
-    /// So all free numbers are taken meanwhile.
-    fn find_new_unit(self, is_it: impl Fn(&c_int) -> bool) -> Option<c_int> {
-        let lowest = (FORTRAN_UNITS.start..=FIRST_NEW_UNIT).find(|&unit| self.has(unit))?;
-        let mut taken = Vec::new();
-        let found = loop {
-            let Some(unit) = self.open_device(None) else { break None };
-            taken.push(unit);
-            if unit <= lowest {
-                break (lowest..=FIRST_NEW_UNIT).find(&is_it);
-            }
-        };
-        taken.into_iter().for_each(|unit| drop(self.close(unit)));
-        found
+    /// What internal I/O leaves over looks like a unit of `NEWUNIT=`. But it was never opened, so its `SHARE` is still `DENYRW`.
+    fn has_shared_file(self, unit: c_int) -> bool {
+        matches!(&self.ask(unit, 0, MORE_HAS_SHARE), b"NODENY" | b"DENYNO")
     }
 
-    /// Connects the unit, or else the first free one of `NEWUNIT=`, to a device, which the runtime neither buffers nor truncates.
-    fn open_device(self, unit: Option<c_int>) -> Option<c_int> {
+    /// Connects the unit to a device, which the runtime neither buffers nor truncates.
+    fn open_device(self, unit: c_int) -> Option<()> {
         // A program's own `OPEN` of the same one would change nothing.
         const DEVICE: &str = "/dev/zero";
-        let (mut iostat, mut number) = (0, unit.unwrap_or(0));
+        let mut iostat = 0;
         // SAFETY: the flags name only fields that are set.
         unsafe {
             self.open?(&mut OpenParameters {
-                common: Common::new(
-                    OPEN_HAS_FILE | unit.map_or(OPEN_HAS_NEW_UNIT, |_| 0),
-                    number,
-                    &mut iostat,
-                ),
+                common: Common::new(OPEN_HAS_FILE, unit, &mut iostat),
                 file_bytes: DEVICE.len(),
                 file: DEVICE.as_ptr(),
-                new_unit: &mut number,
                 ..mem::zeroed()
             });
         }
-        (iostat == 0).then_some(number)
+        (iostat == 0).then_some(())
     }
 
     /// Connects a closed unit to a standard descriptor. Opening that by name would fail for a socket, and overwrite a file.
     pub fn connect(self, unit: c_int, descriptor: RawFd) -> io::Result<()> {
-        let Some((unit, descriptor_of)) = self.open_device(Some(unit)).zip(self.descriptor_of) else {
+        let Some(descriptor_of) = self.open_device(unit).and(self.descriptor_of) else {
             return Err(io::Error::other("it cannot be opened again; link the program with this mpifort"));
         };
         // SAFETY: the unit is connected.

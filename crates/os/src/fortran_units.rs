@@ -34,7 +34,7 @@ impl Units {
         self.unit_of(file).map_or(Ok(()), |(runtime, unit)| runtime.seek(unit, offset))
     }
 
-    fn unit_of(&self, file: &OpenFile) -> Option<(Runtime, c_int)> {
+    pub(crate) fn unit_of(&self, file: &OpenFile) -> Option<(Runtime, c_int)> {
         self.0.iter().find_map(|&runtime| Some((runtime, runtime.unit_of(file.descriptor)?)))
     }
 
@@ -44,6 +44,10 @@ impl Units {
             self.0.iter().try_for_each(|runtime| runtime.flush(unit))?;
         }
         self.unit_of(file).map_or(Ok(()), |(runtime, unit)| runtime.flush(unit))
+    }
+
+    pub(crate) fn has_input_ended(&self) -> bool {
+        self.0.iter().any(|runtime| runtime.has_input_ended())
     }
 
     /// Has unit 5 forget that it has met the end of standard input, if so. Before that, rewinding would lose what it has buffered.
@@ -56,7 +60,7 @@ impl Units {
         self.0.iter().any(|runtime| runtime.unit_named(&format!("fort.{unit}")) == Some(unit))
     }
 
-    /// Those to regular files.
+    /// Those to regular files and to `/dev/null`.
     pub fn connections(self) -> io::Result<Vec<Connection>> {
         let files = open_files::list(OsStr::new(""))?.into_iter();
         Ok(files.filter_map(|file| Some((self.unit_of(&file)?.1, file.inode))).collect())
@@ -66,17 +70,19 @@ impl Units {
     /// Returns the units that had no default file.
     /// See [`sync_all`](open_files::sync_all) for `spared`.
     pub fn close_all_but(&self, older: &[Connection], spared: &OsStr) -> io::Result<Vec<c_int>> {
-        let mut closed = Vec::new();
+        let (mut closed, mut kept) = (Vec::new(), older.to_vec());
         // A file may have several units, and a static runtime may give any of them for each of its descriptors.
-        while let Some((runtime, unit)) = open_files::list(spared)?
-            .into_iter()
-            .find_map(|file| self.unit_of(&file).filter(|&(_, unit)| !older.contains(&(unit, file.inode))))
-        {
+        while let Some((runtime, unit, inode)) = open_files::list(spared)?.into_iter().find_map(|file| {
+            let (runtime, unit) = self.unit_of(&file)?;
+            (!kept.contains(&(unit, file.inode))).then_some((runtime, unit, file.inode))
+        }) {
             if !self.has_default_file(unit) {
                 closed.push(unit);
             }
             let standard =
                 OUTPUT_UNITS.iter().find(|it| it.0 == unit && older.iter().all(|old| old.0 != unit));
+            // Its stream may lead to the same file.
+            kept.extend(standard.map(|_| (unit, inode)));
             runtime
                 .close(unit)
                 .and_then(|()| standard.map_or(Ok(()), |&(_, descriptor)| runtime.connect(unit, descriptor)))

@@ -54,6 +54,7 @@ mod transfer;
 mod tripwire;
 pub mod unbuffering;
 mod uncached;
+mod unit_watch;
 pub mod unnoticed;
 pub mod unwinding;
 

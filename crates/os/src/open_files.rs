@@ -18,7 +18,8 @@ unsafe extern "C" {
     fn __fpurge(stream: *mut libc::FILE);
 }
 
-/// A descriptor of a regular file.
+/// A descriptor, and its file.
+#[derive(Clone)]
 pub(crate) struct OpenFile {
     pub descriptor: RawFd,
     pub inode: u64,
@@ -48,17 +49,22 @@ pub(crate) fn borrow<'a>(descriptor: RawFd) -> BorrowedFd<'a> {
     unsafe { BorrowedFd::borrow_raw(descriptor) }
 }
 
-/// All but the standard three. It touches none that lies in a folder with the name `spared`, whose disk may be stalled.
+/// The descriptors of regular files and of `/dev/null`, but for the standard three.
+/// It touches none that lies in a folder with the name `spared`, whose disk may be stalled.
 pub(crate) fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
-    list_from(libc::STDERR_FILENO + 1, spared)
+    list_from(libc::STDERR_FILENO + 1, true, spared)
 }
 
 /// Those that are open for writing and have a name, the standard three included.
 fn outputs(spared: &OsStr) -> io::Result<impl Iterator<Item = OpenFile>> {
-    Ok(list_from(0, spared)?.into_iter().filter(|file| !file.is_deleted && file.is_writable()))
+    Ok(list_regular(spared)?.into_iter().filter(|file| !file.is_deleted && file.is_writable()))
 }
 
-pub(crate) fn list_from(first: RawFd, spared: &OsStr) -> io::Result<Vec<OpenFile>> {
+pub(crate) fn list_regular(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
+    list_from(libc::STDIN_FILENO, false, spared)
+}
+
+fn list_from(first: RawFd, with_null: bool, spared: &OsStr) -> io::Result<Vec<OpenFile>> {
     let describe = |entry: fs::DirEntry| {
         let descriptor = entry.file_name().to_str()?.parse().ok().filter(|&it| it >= first)?;
         let path = fs::read_link(entry.path()).ok()?;
@@ -71,8 +77,9 @@ pub(crate) fn list_from(first: RawFd, spared: &OsStr) -> io::Result<Vec<OpenFile
             // Its file system has failed.
             Err(cause) => return Some(Err(cannot_write(&path, cause.into()))),
         };
-        let is_regular = FileType::from_raw_mode(facts.st_mode) == FileType::RegularFile;
-        is_regular.then_some(Ok(OpenFile {
+        let kind = FileType::from_raw_mode(facts.st_mode);
+        let is_null = kind == FileType::CharacterDevice && path == Path::new("/dev/null");
+        (kind == FileType::RegularFile || with_null && is_null).then_some(Ok(OpenFile {
             bytes: facts.st_size,
             changed_at: [facts.st_mtime, facts.st_mtime_nsec as i64],
             descriptor,

@@ -68,7 +68,13 @@ impl Baseline {
     /// old write lands among the new. Files in a folder with the name `spared` are the loop's own.
     ///
     /// No callback of the program's is run, since its state may have been on the stack.
-    pub fn begin_pass(&mut self, world: raw::Comm, is_first: bool, spared: &OsStr) -> Result {
+    pub fn begin_pass(
+        &mut self,
+        world: raw::Comm,
+        is_first: bool,
+        checkpoint: u64,
+        spared: &OsStr,
+    ) -> Result {
         io::rollback::finish_calls();
         request::free_all_but(&self.requests);
         rma::WINDOWS.remove_all_but(&self.windows);
@@ -83,7 +89,7 @@ impl Baseline {
         comm::replace_world(Some(world));
         if !is_first {
             self.write_out_and_close(spared).map_err(of_system)?;
-            self.bookmarks.park_moved(spared).map_err(of_system)?;
+            self.bookmarks.park_moved(checkpoint, spared).map_err(of_system)?;
         }
         io::rollback::abandon_all_but(&self.files)?;
         comm::get(COMM_WORLD)?.run(Action::BARRIER)?;

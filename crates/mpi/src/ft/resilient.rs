@@ -86,7 +86,12 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             let world = world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new");
             Arc::get_mut(&mut baseline)
                 .expect("no pass is running")
-                .begin_pass(world, std::mem::take(&mut is_first), &checkpoints.folder_name())
+                .begin_pass(
+                    world,
+                    std::mem::take(&mut is_first),
+                    checkpoints.latest_number(),
+                    &checkpoints.folder_name(),
+                )
                 .map_err(for_the_loop)?;
             checkpoints.announce_first(baseline.bookmarks.advice())?;
             let arrays = checkpoints
@@ -244,7 +249,8 @@ fn check_at_rest(checkpoints: &Checkpoints) -> Result {
         );
     }
     let baseline = lock(&PASS).as_ref().expect("a pass is running").older.clone();
-    baseline.check_files(&checkpoints.folder_name())
+    baseline.check_files(&checkpoints.folder_name())?;
+    baseline.bookmarks.note_commit(checkpoints.latest_number() + 1).map_err(|cause| Error::new(ERR_IO, cause))
 }
 
 /// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
