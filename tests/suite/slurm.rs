@@ -210,7 +210,7 @@ fn status_finds_a_job_by_the_id_of_its_mpiexec() {
         "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
     );
     let run = batch("--nodes=2", &lines);
-    assert!(run.stdout.starts_with("Job "), "{run}");
+    assert!(run.stdout.contains("last_words, 2 ranks on 2 nodes"), "{run}");
 }
 
 #[test]
