@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Engine, Error, ErrorKind, Outcome};
+use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::OUTAGE_DEADLINE;
 use shoal_sim::faults::{self, FIRST_WITH_OUTAGES, Tally};
@@ -306,6 +306,73 @@ fn a_shrink_of_the_parent_puts_a_rank_out_only_if_another_took_the_agree_that_it
         takings.set(takings.get() + usize::from(is_taken.get()));
     }
     assert!(takings.get() > 0, "no agree had a result");
+}
+
+/// An agree has no quorum, and rank 0 may repeat it. Each rank then runs `rest` on that communicator and the world.
+/// A rank whose peer has the result must be out afterwards. If `spares_all`, no other may be.
+fn give_up_an_agree(spares_all: bool, rest: impl AsyncFn(&Caller, CommId, CommId)) {
+    let takings = Cell::new(0);
+    for (last, repeaters) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        let is_taken = Cell::new(false);
+        with_a_cut(0, 16 * SECOND, async |caller| {
+            let world = caller.world().await;
+            let team = caller.split(world, 0).await.unwrap();
+            caller.compute(if caller.me() == last { 11 } else { 5 } * SECOND / 10).await;
+            let mut agreed = caller.run(|engine| engine.agree(team, 1)).await;
+            assert!(has_no_quorum(&agreed));
+            while caller.me() < repeaters && has_no_quorum(&agreed) && caller.now() < 16 * SECOND {
+                agreed = caller.run(|engine| engine.agree(team, 1)).await;
+                is_taken.set(matches!(agreed, Ok(Outcome::Agreed { unacknowledged: None, .. })));
+            }
+            rest(&caller, team, world).await;
+            let must_be_out = is_taken.get() && caller.me() == 1;
+            if spares_all || must_be_out {
+                assert_eq!(caller.with(|engine| engine.is_excluded()), must_be_out);
+            }
+        });
+        takings.set(takings.get() + usize::from(is_taken.get()));
+    }
+    assert!(takings.get() > 0, "no agree had a result");
+}
+
+/// The later free comes after the result.
+#[test]
+fn so_it_does_if_the_agrees_communicator_is_freed_first() {
+    for delay in [0, 20] {
+        give_up_an_agree(true, async |caller, team, world| {
+            caller.compute(delay * SECOND).await;
+            caller.with(|engine| engine.free(team));
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            caller.compute(10 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn or_if_its_own_shrink_has_had_no_quorum_either() {
+    give_up_an_agree(true, async |caller, team, world| {
+        if caller.now() < 16 * SECOND {
+            assert!(has_no_quorum(&caller.run(|engine| engine.shrink(team)).await));
+        }
+        while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+        caller.with(|engine| engine.free(team));
+        caller.compute(10 * SECOND).await;
+    });
+}
+
+#[test]
+fn without_a_shrink_a_rank_that_frees_what_another_has_agreed_on_is_out_soon_or_as_it_finalizes() {
+    for finalizes in [false, true] {
+        give_up_an_agree(false, async |caller, team, _| {
+            caller.compute(30 * SECOND - caller.now()).await;
+            caller.with(|engine| engine.free(team));
+            if finalizes {
+                _ = caller.run(Engine::finalize).await;
+            } else {
+                caller.compute(10 * SECOND).await;
+            }
+        });
+    }
 }
 
 #[test]
