@@ -315,7 +315,6 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
 - [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
 - [A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data](bugs/fortran-unlinked-library.md)
-- [Four known issues in which two promises collide](bugs/four-that-collide.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
 - [Freeing a communicator beside a blocked receive gave the wrong source](bugs/free-beside-a-blocked-call.md)
 - [Freeing a shared window waited for nobody](bugs/free-of-a-shared-window.md)

@@ -6,7 +6,7 @@ Each was read again. No code was tried for any of them this time.
 
 | Issue | Reason |
 |---|---|
-| A cut-off rank's abort ends its side; the fifth shrink is refused; `MPI_Waitany` outlasts a finalized peer | [Two promises collide](bugs/four-that-collide.md) |
+| A cut-off rank's abort ends its side; the fifth shrink is refused; `MPI_Waitany` outlasts a finalized peer | Two promises collide, in [the first](bugs/cut_off_abort_ends_its_side.md), [the second](bugs/fifth_shrink_is_refused.md) and [the third](bugs/waitany-outlasts-a-finalized-peer.md) |
 | An agree gives some ranks its result, and others no quorum | The last message of any protocol can be lost, and the call must return in 30 s. Its repeat gets the result |
 | A fault in the other group waits for a late leader, or fails a healthy one | [The same history goes on as a valid call](bugs/guesses-about-a-late-leader.md) |
 | `MPI_Comm_create_group` fails for a lost outsider if a member is 7.2 s late | The parent is closed, so a member that has had its error may never come, and looks like one that is late. A program that acknowledges the failure is waited for |

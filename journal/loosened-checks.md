@@ -127,6 +127,9 @@ Each was run again with one of the three taken away. This is its longest collect
 | 2000000030243 | 68.7 | 8.3 | 8.6 | 13.5 | about 1,085 |
 | 2000088000088 | 65.1 | 35.7 | 19.9 | 7.2 | 959 |
 
+A fifth, 2000880000458, has all three too, and slow nodes. Its figures, in the same order, are 100.8, 23.5, 10.6 and 14.3 s.
+It passes every other check, among them that the call is idle for at most 10 s and takes under a minute apart from TCP's timeouts.
+
 The library does not idle. In each seed's long calls that were looked at, frames were in transit at every instant, and for over 99% of the time some member was waiting out a timeout of TCP after a random loss.
 
 With one frame in flight no later packet reveals a loss, so each costs at least 200 ms. A thousand frames in a row then lose 22 s on average to their own losses alone, and more as timeouts double.

@@ -37,3 +37,6 @@ Such a rank still joins nobody else's survey. If it did, one busy rank among tho
 
 **Attacked again.** 2,000 random valid programs mixed probes, matched probes and such waits, with floods, messages to oneself and slow links. A tenth had 66 to 147 ranks. None got an error (simulated), and neither did 8 jobs (measured).
 A true deadlock through a probe was found within 1.1 s in 9 jobs, one of them with 70 ranks and four with a report being made (measured).
+
+**Why a rank that polls, or has a second thread, cannot be surveyed.** For any time that one picks, a valid program makes the same calls until then. That rank then sends, and the waiting one cancels its request to the peer that has left.
+So any error would be a false one there. The case of over 64 ranks could be proven, but only by connecting every two ranks of valid programs too.
