@@ -124,6 +124,18 @@ fn relieved(case: &str, options: &str) -> Job {
 }
 
 #[test]
+fn an_idle_spare_has_no_more_threads_than_a_rank() {
+    let (job, _folder) = scripted(
+        r#"[ $PMI_RANK = 3 ] || exec "$WORKER" /dev/null; "$WORKER" /dev/null &
+        threads() { ls /proc/$!/task | wc -l; }; until [ $(threads) -ge 3 ]; do sleep 0.1; done; sleep 5; echo "threads: $(threads).""#,
+    );
+    let worker = Program::test("exit_status");
+    let job = job.env("WORKER", worker.path().to_str().unwrap()).env("IDLE_MS", "600000");
+    let printed = job.options("--spares 1").start("threads:").printed();
+    assert!(printed.contains("threads: 3."), "{printed}");
+}
+
+#[test]
 fn an_idle_spare_outlives_a_signal_that_the_ranks_handle() {
     let run = relieved("signal", "--spares 1").run();
     assert!(run.status.success() && run.stdout.contains("finished"), "{run}");

@@ -199,6 +199,3 @@ pub const PROVIDER_SPIN_TIME: Duration = Duration::from_secs(2);
 
 /// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
 pub const START_UP_STACK_BYTES: usize = 512 << 10;
-
-/// For the thread that asks other processes whether a request to end is to be obeyed.
-pub const JUDGE_STACK_BYTES: usize = 256 << 10;

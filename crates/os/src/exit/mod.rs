@@ -45,7 +45,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
-pub use self::appeal::{is_outlived, with_appeals};
+pub use self::appeal::{has_appeal, is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};

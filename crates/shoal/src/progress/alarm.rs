@@ -7,6 +7,7 @@
 //! So a caller that has long kept coming back gets an alarm beyond the next clock tick.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
@@ -21,8 +22,11 @@ use super::limits::{
     WINDOW_TAKEOVER_TIME,
 };
 
+/// Zero would disarm the timer.
+const AT_ONCE: Duration = Duration::from_nanos(1);
+
 pub struct Alarm {
-    timer: Checked,
+    timer: Arc<Checked>,
     pub housekeeping_timer: HousekeepingTimer,
     rings_at: Instant,
     /// When the caller last handed over, and how many more times it may leave before it does so again.
@@ -39,7 +43,7 @@ impl Alarm {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         Ok(Self {
-            timer: Checked::new(timer),
+            timer: Arc::new(Checked::new(timer)),
             housekeeping_timer: HousekeepingTimer::new(),
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
@@ -55,8 +59,13 @@ impl Alarm {
     }
 
     pub fn ring(&mut self) {
-        // Zero would disarm it.
-        self.set(Instant::now(), Duration::from_nanos(1));
+        self.set(Instant::now(), AT_ONCE);
+    }
+
+    /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
+    pub fn ringer(&self) -> impl Fn() + Send + Sync + use<> {
+        let timer = Arc::downgrade(&self.timer);
+        move || drop(timer.upgrade().map(|timer| start(&timer, AT_ONCE)))
     }
 
     /// The caller is leaving work behind.
@@ -135,11 +144,15 @@ impl Alarm {
     }
 
     fn set(&mut self, now: Instant, delay: Duration) {
-        let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-        timerfd_settime(self.timer.get().expect(LOST), TimerfdTimerFlags::empty(), &once).expect(LOST);
+        start(&self.timer, delay).expect(LOST);
         self.rings_at = now + delay;
         self.go_stale();
     }
+}
+
+fn start(timer: &Checked, delay: Duration) -> io::Result<Itimerspec> {
+    let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
+    Ok(timerfd_settime(timer.get()?, TimerfdTimerFlags::empty(), &once)?)
 }
 
 /// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.

@@ -229,20 +229,23 @@ impl Runtime {
     }
 
     /// The communicator that this process works in. A spare sleeps here until it is recruited, or dismissed.
-    pub fn wait_for_world(&self) -> Option<CommId> {
+    /// The outer `None` says that a signal has [cut that short](shoal_os::exit::with_appeals).
+    pub fn wait_for_world(&self) -> Option<Option<CommId>> {
         let mut state = self.lock.enter();
         if let Some(world) = state.engine.world() {
-            return Some(world);
+            return Some(Some(world));
         }
         let recorder = state.engine.fabric().recorder();
         let mut ticket = recorder.enter(CallKind::Standby, CommId::JOB, 0);
         recorder.wait(&mut ticket);
         self.progress_until(state, |state| {
             let world = state.engine.world();
-            if world.is_some() {
+            let is_called_away = world.is_some() || shoal_os::exit::has_appeal();
+            if is_called_away {
                 state.engine.fabric().recorder().leave(ticket);
             }
-            (world.is_some() || state.is_dismissed).then_some(world)
+            let outcome = (world.is_some() || state.is_dismissed).then_some(world);
+            (is_called_away || state.is_dismissed).then_some(outcome)
         })
     }
 

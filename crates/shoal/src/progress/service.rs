@@ -132,6 +132,9 @@ impl Service {
         loop {
             let has_moved = self.drive(state);
             state.answer_questions();
+            if shoal_os::exit::has_appeal() {
+                state.wake_parked();
+            }
             let now = Instant::now();
             let is_stirred = has_moved || state.is_tick_due(now);
             if is_stirred {

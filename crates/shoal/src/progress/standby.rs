@@ -20,9 +20,11 @@ pub(crate) fn stand_by(
     directory: Arc<Directory>,
     key: Option<Secret>,
 ) -> Option<CommId> {
-    let wait = || outliving_user_signals(|| runtime.wait_for_world());
-    let (Some(key), runtime) = (key, runtime.clone()) else { return wait() };
-    with_appeals(move |signal| do_workers_outlive(signal, &runtime, &directory, &key), wait)
+    let wait = || runtime.wait_for_world();
+    let Some(key) = key else { return outliving_user_signals(wait).flatten() };
+    let is_spared = |signal| do_workers_outlive(signal, runtime, &directory, &key);
+    let wake = runtime.lock.enter().alarm.ringer();
+    outliving_user_signals(|| with_appeals(wake, is_spared, wait))
 }
 
 fn do_workers_outlive(signal: i32, runtime: &Runtime, directory: &Directory, key: &Secret) -> bool {

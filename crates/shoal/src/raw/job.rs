@@ -101,8 +101,11 @@ impl Job {
             engine.fabric().tidy();
         });
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
-        let world =
-            if is_replacement { stand_by(&runtime, directory, key) } else { runtime.wait_for_world() };
+        let world = if is_replacement {
+            stand_by(&runtime, directory, key)
+        } else {
+            runtime.wait_for_world().flatten()
+        };
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
             runtime.profiler.get_or_init(|| profiler);
         }
