@@ -123,6 +123,10 @@ class Scenario:
             network_scenarios.prepare(self)
         self.family = family.__name__
         family(self)
+        kinds = {fault.partition("@")[0].partition(":")[0] for fault in self.faults}
+        if self.settings.get("spares") and not self.majority and kinds & {"cut", "heal"} == {"cut"}:
+            # Idle spares wait for the other side for 30 s longer than this. With the default that would look like a hang.
+            self.environment["SHOAL_OUTAGE_DEADLINE"] = "30s"
 
     def set_layout(self, layout):
         nodes, _, each = layout.partition("x")
