@@ -39,10 +39,12 @@ pub enum Record {
     Said(Statement),
     /// The rank has ended, but something that it has started still holds its output.
     Lingers,
-    /// The task gives up waiting for that.
+    /// That has not ended in time.
     Leftover,
-    /// Its last record. So all output has arrived once this has.
+    /// All output has arrived once this has, but for that of a leftover.
     Ended(Ending),
+    /// What a failed rank had left running has ended after all.
+    Drained,
 }
 
 impl Record {
