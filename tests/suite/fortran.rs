@@ -595,6 +595,19 @@ fn an_array_that_an_intrinsics_result_has_allocated_is_passed_whole() {
 }
 
 #[test]
+fn so_it_is_through_a_dummy_of_assumed_type() {
+    built_by_shell("check.f90 untyped.f90", MPIFORT, "-O2")("").assert_passed();
+}
+
+#[test]
+fn a_pointer_to_such_an_array_is_right_or_refused() {
+    let run = built_by_shell("check.f90 aliased.f90", MPIFORT, "-O0")("");
+    if !run.status.success() {
+        assert_refused(&run, "has lost the strides");
+    }
+}
+
+#[test]
 fn what_ocean_models_call_works_with_the_removed_names_too() {
     passes("models", STRICT, "models.f90");
 }

@@ -82,6 +82,13 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
     if unsafe { is_part(descriptor) } {
         refuse_part();
     }
+    let overlaps = |each: &Dimension| each.extent() > 1 && each.stride.unsigned_abs() < head.element_bytes;
+    if head.attribute == BYTE_STRIDES && dimensions.iter().any(overlaps) {
+        refuse(
+            "gfortran has lost the strides of a buffer, as it does for a pointer to an array that x = pack(...) has \
+             allocated; pass the array itself, or allocate it before the assignment",
+        );
+    }
     if head.type_code == OPAQUE && head.span_bytes == 1 {
         refuse(
             "gfortran loses the length of strings in an array of class(*), and this one may hold some; use select type",

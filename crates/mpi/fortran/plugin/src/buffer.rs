@@ -34,7 +34,8 @@ pub struct Buffer {
     pub has_awkward_parts: bool,
     /// The array that gives it its rank is a pointer.
     pub is_pointer: bool,
-    /// All of an allocatable array. If `x = pack(...)` or the like has allocated it, the unit of its strides was never set.
+    /// That array is allocatable. If `x = pack(...)` or the like has allocated it, the unit of its strides was never set.
+    pub is_allocatable: bool,
     pub is_whole_allocatable: bool,
     /// Not all of that array.
     pub is_section: bool,
@@ -235,8 +236,9 @@ impl Buffer {
         let (mut rank, mut is_whole_so_far, mut has_offset) = (0, true, false);
         let list =
             if subscripts == "FULL" { vec![":"; array.rank()] } else { syntax::split(subscripts, ',') };
+        self.is_allocatable = array.has("ALLOCATABLE");
         self.is_whole_allocatable =
-            array.has("ALLOCATABLE") && list.iter().all(|it| *it == ":" || it.starts_with("::1"));
+            self.is_allocatable && list.iter().all(|it| *it == ":" || it.starts_with("::1"));
         for subscript in list {
             let bounds = syntax::split(subscript, ':');
             let is_vector = bounds.len() == 1 && Self::read(subscript, scopes).is_none_or(|it| it.rank > 0);

@@ -9,6 +9,9 @@ const COPY_IT: &str = "Copy it to a variable";
 /// Up to this version of gfortran, the library can refuse just those arrays of `class(*)` that may hold strings.
 const LAST_TO_SHOW_UNLIMITED_STRINGS: u32 = 12;
 
+/// Later versions of gfortran copy the unit of a section's strides from its allocatable array.
+const LAST_TO_SET_A_SECTIONS_UNIT: u32 = 12;
+
 /// Earlier versions of gfortran have more faults in their own descriptors, and many in C's.
 pub const FIRST_WITH_MENDED_DESCRIPTORS: u32 = 12;
 
@@ -72,7 +75,7 @@ impl Call {
             ("a section with a vector subscript, of which it makes a temporary copy", COPY_IT)
         } else if is_bare && is_kept && it.is_parts {
             ("a part of each element, of which it makes a temporary copy", USE_MPI)
-        } else if self.has_c_descriptors && !suits_c_descriptors(it) {
+        } else if self.has_c_descriptors && !suits_c_descriptors(it, version) {
             ("which a C descriptor cannot describe", COPY_IT)
         } else if !is_bare && !self.has_c_descriptors && it.is_pointer && it.rank == 0 {
             ("a scalar that a function points to", "Pass a pointer that has been set to it")
@@ -99,10 +102,12 @@ impl Call {
 }
 
 /// The library believes a C descriptor, since a wrong one looks like any other.
-fn suits_c_descriptors(it: &Buffer) -> bool {
+fn suits_c_descriptors(it: &Buffer, version: u32) -> bool {
     !(it.name.is_some()
         || it.is_handed_on
+        || it.has_assumed_type && it.rank > 0
         || it.is_whole_allocatable
+        || it.is_allocatable && version > LAST_TO_SET_A_SECTIONS_UNIT
         || it.is_transposed
         || it.is_polymorphic
         || it.has_deferred_length
@@ -114,6 +119,20 @@ fn suits_c_descriptors(it: &Buffer) -> bool {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn after_gfortran_12_no_section_of_an_allocatable_array_gets_a_c_descriptor() {
+        let tree = "procedure name = s
+  symtree: 'mpi_send_ts' || symbol: 'mpi_send_ts'
+    attributes: (PROCEDURE BIND(C) EXTERNAL SUBROUTINE)
+  symtree: 'wet' || symbol: 'wet'
+    attributes: (VARIABLE ALLOCATABLE DIMENSION)
+    Array spec:(1 [0] AS_DEFERRED () () )
+  code:
+  CALL mpi_send_ts ((s:wet(1_8:4_8)))";
+        let (calls, _) = crate::tree::read(tree, Default::default());
+        assert_eq!([12, 13, 16].map(|version| calls[0].errors(version).count()), [0, 1, 1]);
+    }
+
     #[test]
     fn gfortran_11_may_not_describe_what_only_later_ones_get_right() {
         let tree = "procedure name = s
