@@ -82,6 +82,17 @@ fn an_abort_fails_the_job_even_if_a_wrapper_hides_each_status() {
 }
 
 #[test]
+fn a_wrapper_may_use_the_descriptors_that_a_shell_leaves_to_it() {
+    let wrapper = Program::at(shoal_tests::repository().join("tests/programs/scripted_files.sh"));
+    let job = || wrapper.job(&Program::test("last_words").path().display().to_string());
+    let run =
+        job().env("ENDING", "fail").run_under_slurm("salloc --quiet --ntasks=2 build/prefix/bin/shoal srun");
+    assert_eq!((run.status.code(), &*run.stdout), (Some(1), "result\nresult\n"), "{run}");
+    let run = job().layout("2x1").options("--latency 1us").run();
+    assert_eq!((run.status.code(), &*run.stdout), (Some(0), "result\nresult\n"), "{run}");
+}
+
+#[test]
 fn srun_without_pmi_is_refused_unless_each_task_asks_to_be_a_job() {
     let job = Program::test("collectives").job("ragged 100");
     let run = job.run_under_slurm("srun --mpi=none --nodes=2 --ntasks=2");
@@ -167,6 +178,39 @@ fn batch(options: &str, lines: &str) -> shoal_tests::Run {
     let script = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&script, format!("#!/bin/sh\nPATH=$PWD/build/prefix/bin:$PATH\n{lines}")).unwrap();
     case("").run_under_slurm(&format!("sbatch {options} {}", script.path().display()))
+}
+
+#[test]
+fn a_rank_that_fails_late_in_start_up_ends_the_job() {
+    let job = format!("mpiexec {}", Program::test("last_words").path().display());
+    let run = batch(
+        "--nodes=3",
+        &format!(
+            "export SHOAL_JOIN_DIR=$(mktemp -d)\n{job} && timeout 120 {job}\necho ended $?\nrm -r $SHOAL_JOIN_DIR"
+        ),
+    );
+    assert!(run.stdout.contains("result") && run.stderr.contains("others wait for it in start-up"), "{run}");
+    assert!(!["0", "124"].contains(&run.value("ended")), "{run}");
+}
+
+#[test]
+fn a_copy_of_mpiexec_starts_its_tasks() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "bin=$(mktemp -d)\ncp build/prefix/bin/mpiexec $bin\n$bin/mpiexec {program}\necho $?\nrm -r $bin"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert_eq!(run.stdout, "result\nresult\n0\n", "{run}");
+}
+
+#[test]
+fn status_finds_a_job_by_the_id_of_its_mpiexec() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert!(run.stdout.starts_with("Job "), "{run}");
 }
 
 #[test]

@@ -3,18 +3,22 @@
 //! Under `shoal run` they share the socket of PMI, and go on after its `finalize`. Under Slurm they have one of their own.
 
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::path::Path;
 use std::{env, io};
 
+use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 use rustix::fs::fstat;
 
 use super::Client;
-use crate::limits::REQUEST_RUNS;
+use crate::limits::{LISTED_BYTES, REQUEST_RUNS};
 
 /// One thing that a rank can tell. Processes are given by their numbers in the job, in ascending order.
 #[derive(Clone, Copy, Debug)]
 pub enum Status<'a> {
     /// It has begun start-up, and so waits for every other rank. Only for a launcher that does not serve PMI itself.
     Starting,
+    /// It waits for no other rank's start-up any more.
+    Started,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
@@ -74,6 +78,7 @@ impl StatusChannel {
     pub fn tell(&mut self, status: Status) {
         match status {
             Status::Starting => self.0.notify("starting"),
+            Status::Started => self.0.notify("started"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),
             Status::Finished([]) => self.0.notify("excuse"),
             Status::Finished(processes) => self.list("excuse", processes),
@@ -91,7 +96,17 @@ impl StatusChannel {
 
     /// Waits until the launcher has written the lines that this rank has printed. Returns whether it has lost none of the job's.
     pub fn await_output(&mut self) -> bool {
-        self.0.flush().is_ok()
+        self.0.await_receipt("flush").is_ok()
+    }
+
+    /// Returns whether the launcher undertakes to remove this folder if the job succeeds, and otherwise to give it its name back.
+    pub fn bequeath(&mut self, folder: &Path, former_name: &str) -> bool {
+        let Ok(path) = std::path::absolute(folder) else { return false };
+        let request = format!(
+            "bequeath name={former_name} path={}",
+            BASE64.encode(path.as_os_str().as_encoded_bytes())
+        );
+        request.len() <= LISTED_BYTES && self.0.await_receipt(&request).is_ok()
     }
 
     fn list(&mut self, command: &str, processes: &[usize]) {

@@ -102,6 +102,12 @@ pub(crate) fn tell_of_start(pmi: &mut dyn Bootstrap) {
     }
 }
 
+pub(crate) fn tell_of_end_of_start() {
+    if MEMBER.get().is_some_and(|member| member.launcher == Launcher::Slurm) {
+        tell(Status::Started);
+    }
+}
+
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
@@ -122,6 +128,12 @@ pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, proc
 pub fn await_output() -> bool {
     let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref());
     channel.is_none_or(|channel| channel.lock().is_ok_and(|mut channel| channel.await_output()))
+}
+
+/// Returns whether a launcher of Shoal's has taken over this folder, which it removes if the job succeeds.
+pub fn bequeath(folder: &std::path::Path, former_name: &str) -> bool {
+    let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref()?.lock().ok());
+    channel.is_some_and(|mut channel| channel.bequeath(folder, former_name))
 }
 
 /// Returns whether a launcher of Shoal's has been told.
