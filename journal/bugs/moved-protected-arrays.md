@@ -1,12 +1,15 @@
 # A model that moves or swaps a protected array is wrong after a recovery
 
-Found by a model that wrote none of the code, testing the resilient loop. Both are open. The program breaks a rule of the manual.
+Found by a model that wrote none of the code, testing the resilient loop. The program breaks a rule of the manual. What can be told is now refused, and the rest is open.
 
 **Swapped pointers.** A model protects two time levels, and swaps its pointers to them at each step. No library can tell with these calls.
 A valid model that chooses its level by the parity of its protected step makes the same calls, with the same addresses and the same bytes in them.
 
-**`move_alloc`.** The commit saves a freed block. The allocator may have handed that out again, so nothing in memory shows it.
-Standing in for `free` would, but was not tried: it puts the library into every allocation of the process, and fails where the library is loaded late.
+**`move_alloc`.** The commit saved a freed block. It now asks `malloc` for blocks of each array's size, and ends the job if one overlaps the array. That never blames a live array.
+`a_commit_refuses_an_array_that_move_alloc_has_freed` in [checkpoints.rs](../../tests/suite/checkpoints.rs) was seen to fail without it. It costs up to 8 allocations for each array of at most 32 MiB, and was not timed.
+
+It misses a block that `malloc` does not offer, above all one that has been allocated again. That is live memory at the protected address, just as in a valid model.
+Standing in for `free` would not close the gap, since a model that rotates its time levels by `move_alloc` frees nothing.
 
 **Tests.** [swapped_protected_arrays_restore_wrongly](../../tests/known/swapped_protected_arrays_restore_wrongly) and
 [commit_saves_a_reallocated_array_from_freed_memory](../../tests/known/commit_saves_a_reallocated_array_from_freed_memory), which are expected to fail.

@@ -1,10 +1,18 @@
-/* Saves step 1, or says that it has resumed there. After MPI_Finalize it does as ENDING says. */
+/* Saves step 1, or says that it has resumed there. After MPI_Finalize it does as ENDING says.
+ * With LAUNCHER, it sends SIGTERM to that process, and stops when the signal comes back. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
+
+static volatile sig_atomic_t is_asked_to_end;
+
+static void note_request(int number) {
+    is_asked_to_end = number;
+}
 
 static int run_pass(void *step) {
     MPIX_Checkpoint_protect("step", step, 1, MPI_INT);
@@ -12,6 +20,13 @@ static int run_pass(void *step) {
         fputs("resumed\n", stderr);
     else
         *(int *)step = 1, MPIX_Checkpoint_commit();
+    if (getenv("LAUNCHER")) {
+        signal(SIGTERM, note_request);
+        MPI_Barrier(MPI_COMM_WORLD);
+        kill(atoi(getenv("LAUNCHER")), SIGTERM);
+        while (!is_asked_to_end)
+            usleep(1000);
+    }
     return MPIX_Checkpoint_wait();
 }
 

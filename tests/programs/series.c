@@ -11,6 +11,10 @@
  *   pause_and_flush  it stops likewise, and then computes for a while and flushes, with no call of MPI
  *   pause_and_flush_at_exit  the same, but after the while it buffers a line in a new stream
  *   pause_and_flush_at_once  the same without the while, which is a known issue
+ *   pause_and_recreate  it stops likewise, computes for 5 s after it has lost its files, and creates the series anew
+ *   pause_and_commit  it stops likewise, and commits once it has lost its files
+ *
+ * Any pause asks for error codes if `_and_close` follows.
  */
 #include <errno.h>
 #include <linux/filter.h>
@@ -52,6 +56,11 @@ static void lose_buffer(FILE *file) {
     dup2(kept, fileno(file));
 }
 
+static void await_loss_of(FILE *file) {
+    for (int left_ms = 20000; left_ms > 0 && write(fileno(file), "", 0) == 0; left_ms -= 10)
+        usleep(10000);
+}
+
 static void fall_asleep(const char *fate, FILE *file) {
     if (strstr(fate, "revoke"))
         MPIX_Comm_revoke(MPI_COMM_WORLD);
@@ -60,9 +69,15 @@ static void fall_asleep(const char *fate, FILE *file) {
     fclose(note);
     raise(SIGSTOP);
     if (strstr(fate, "flush")) {
-        for (int left_ms = strstr(fate, "at_once") ? 0 : 20000; left_ms > 0 && write(fileno(file), "", 0) == 0; left_ms -= 10)
-            usleep(10000);
+        if (!strstr(fate, "at_once"))
+            await_loss_of(file);
         require((strstr(fate, "at_exit") ? fputs("stale\n", fopen("series", "a")) : fflush(file)) != EOF);
+    } else if (strstr(fate, "recreate")) {
+        await_loss_of(file), sleep(5), fopen("series", "w");
+    } else if (strstr(fate, "commit")) {
+        int class;
+        await_loss_of(file), MPI_Error_class(MPIX_Checkpoint_commit(), &class);
+        fputs(class == MPIX_ERR_PROC_FAILED ? "the commit has returned a fault\n" : "", stderr);
     }
 }
 

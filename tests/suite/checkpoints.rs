@@ -407,6 +407,24 @@ fn a_job_that_fails_after_finalizing_can_be_resumed() {
 }
 
 #[test]
+fn a_job_that_finalizes_when_asked_to_end_can_be_resumed() {
+    let (site, job) = (Site::new(), job_of_last_words(""));
+    site.shell(&format!("exec env LAUNCHER=$$ {job}"));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && rmdir 'sa ved'"));
+}
+
+#[test]
+fn a_commit_refuses_an_array_that_move_alloc_has_freed() {
+    let run = |name, flags| {
+        let program = Program::fortran(name, &format!("-cpp {flags} tests/programs/grow.f90"));
+        Site::new().job("", &program, "crash").layout("3x1").options("--spares 1").run()
+    };
+    assert_failed(&run("grow", "-UIN_PLACE"), "the protected array `level` has been freed");
+    let in_place = run("grow_in_place", "-DIN_PLACE");
+    assert!(in_place.status.success() && in_place.stderr.contains("going on from"), "{in_place}");
+}
+
+#[test]
 fn the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished() {
     let site = Site::new();
     let job = job_of_last_words("sh -c '$0 && $0 && sleep 1 && exit 3'");

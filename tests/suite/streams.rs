@@ -300,3 +300,25 @@ fn a_recovery_closes_a_unit_on_the_null_device() {
         assert!(run.status.success(), "{run}");
     }
 }
+
+#[test]
+fn a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew() {
+    let run = recovers_with_whole_series(&in_c(), "pause_and_recreate");
+    assert!(run.stderr.contains("rank 0: MPIX_Run_resilient: the pass failed"), "{run}");
+}
+
+#[test]
+fn a_rank_that_was_left_out_and_has_asked_for_codes_loses_its_files_while_it_computes() {
+    recovers_with_whole_series(&in_c(), "pause_and_flush_and_close");
+}
+
+#[test]
+fn a_rank_that_was_left_out_and_has_asked_for_codes_loses_a_file_that_it_has_opened_since() {
+    recovers_with_whole_series(&in_c(), "pause_and_flush_at_exit_and_close");
+}
+
+#[test]
+fn the_commit_of_a_rank_that_was_left_out_returns_that_fault() {
+    let run = recovers_with_whole_series(&in_c(), "pause_and_commit_and_close");
+    assert!(run.stderr.contains("the commit has returned a fault"), "{run}");
+}

@@ -45,6 +45,16 @@ pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
     pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
+    run_resilient_with(world, || {}, pass)
+}
+
+/// Like [`run_resilient`], for a binding. Some thread calls `on_exclusion` when this process learns that it is out of the job,
+/// perhaps more than once. That must not call the library.
+pub fn run_resilient_with<'job, T>(
+    world: Communicator<'job>,
+    on_exclusion: fn(),
+    pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+) -> Result<T> {
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
     if !world.is_world() || world.has_been_used() {
@@ -56,7 +66,10 @@ pub fn run_resilient<'job, T>(
     let checkpoints = Checkpoints::new(world.clone())?;
     let spared = checkpoints.folder_name();
     // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.
-    let give_up_files = move || drop(shoal_os::open_files::disconnect_all(&spared));
+    let give_up_files = move || {
+        drop(shoal_os::open_files::disconnect_all(&spared));
+        on_exclusion();
+    };
     world.watching_for_exclusion(give_up_files, || run_passes(checkpoints, pass))
 }
 

@@ -17,6 +17,7 @@ pub mod fork;
 mod fork_safe_list;
 mod fortran_runtime;
 pub mod fortran_units;
+pub mod freed;
 mod hints;
 pub mod hwloc;
 pub mod jump;

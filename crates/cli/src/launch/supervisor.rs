@@ -482,7 +482,9 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
-            Statement::Bequeathed(relic) => self.relics.push(relic),
+            Statement::Bequeathed(relic) => {
+                self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
+            }
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {
                 // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.

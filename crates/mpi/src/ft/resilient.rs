@@ -7,20 +7,22 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, Once};
 
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
 use shoal_os::jump::{Landing, with_landing};
+use shoal_os::process::spawn_library_thread;
 use shoal_os::unwinding::{Escape, contain};
 
 use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::{abort, init};
-use crate::error::errhandler::Listener;
+use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
+use crate::limits::ENDING_STACK_BYTES;
 use crate::p2p::matched::MESSAGES;
 use crate::{comm, datatype, request, rma};
 
@@ -79,8 +81,10 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
     let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);
     MAY_RECOVER.store(init::get()?.expects_spares(), Ordering::Relaxed);
-    let result =
-        shoal_checkpoint::run_resilient(Communicator::world_of(init::get()?), |world, checkpoints| {
+    let result = shoal_checkpoint::run_resilient_with(
+        Communicator::world_of(init::get()?),
+        end_if_doomed,
+        |world, checkpoints| {
             let rank = world.rank();
             // SAFETY: `join_unchecked` was given the same word.
             let world = world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new");
@@ -123,10 +127,31 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                     Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
                 }
             }
-        });
+        },
+    );
     MAY_RECOVER.store(false, Ordering::Relaxed);
     result?;
     baseline.bookmarks.put_back().map_err(|cause| Error::new(ERR_IO, cause))
+}
+
+fn check_own_membership(call: &str) -> Result {
+    Ok(comm::get(COMM_WORLD)?.check_own_membership(call)?)
+}
+
+/// A pass that was left out could open the survivors' files anew. So if its error will be fatal, it does not run on to its next call.
+fn end_if_doomed() {
+    static ONCE: Once = Once::new();
+    let end = || {
+        if let Err(error) = check_own_membership("the pass")
+            && error.failure().is_some()
+            && lock(&PASS).as_ref().is_some_and(|pass| pass.fault.is_none())
+        {
+            let error = error.in_call("MPIX_Run_resilient");
+            Listener::to(&error, Owner::Comm(COMM_NULL)).end_if_fatal(&error);
+        }
+    };
+    // The caller holds the engine.
+    ONCE.call_once(|| drop(spawn_library_thread("shoal-left-out", ENDING_STACK_BYTES, end)));
 }
 
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
@@ -227,18 +252,28 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
         rma::rollback::take_accesses(&mut checkpoints.window_use);
-        check_at_rest(checkpoints).and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(|error| {
-            if error.failure().is_some() {
-                error
-            } else {
-                error.made_fatal("the other ranks wait in the commit")
-            }
-        })
+        check_at_rest(checkpoints, arrays).and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(
+            |error| {
+                if error.failure().is_some() {
+                    error
+                } else {
+                    // A rank that was left out has lost its files.
+                    let exclusion = check_own_membership("commit").err();
+                    exclusion.unwrap_or_else(|| error.made_fatal("the other ranks wait in the commit"))
+                }
+            },
+        )
     })
 }
 
 /// Fails if this rank has something under way, or lost, that a recovery would forget.
-fn check_at_rest(checkpoints: &Checkpoints) -> Result {
+fn check_at_rest(checkpoints: &Checkpoints, arrays: &BTreeMap<String, Region>) -> Result {
+    if let Some((name, _)) = arrays.iter().find(|(_, region)| shoal_os::freed::is_surely_freed(region)) {
+        fail!(
+            ERR_BUFFER,
+            "the protected array `{name}` has been freed; protect its name with a count of 0, and then with any new array"
+        );
+    }
     if request::is_any_active() {
         fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
     }

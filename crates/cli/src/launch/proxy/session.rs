@@ -151,7 +151,12 @@ impl Session {
                     // A rank in a container may have other paths.
                     let is_seen = path.exists();
                     self.give_receipt(is_seen);
-                    let relic = Relic { path: path.into(), former_name, is_wrapped: self.wrapped.is_some() };
+                    let relic = Relic {
+                        path: path.into(),
+                        former_name,
+                        is_wrapped: self.wrapped.is_some(),
+                        is_after_request: false,
+                    };
                     requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
                 }
                 Action::Starting => requests.push(Request::Barrier),

@@ -194,7 +194,9 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
-            Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
+            Record::Said(Statement::Bequeathed(relic)) => {
+                self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
+            }
             Record::Said(Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
