@@ -23,3 +23,4 @@ For 5 s after a pause of 6 s or more, a fault in a pass is returned only once th
 
 **Still open.** [A rank that writes before it can know](../../tests/known/woken_rank_flushes_before_it_knows). A pause may fall just before the program's own `write`, and no code of the library's then runs in between.
 A rank that is still cut off cannot tell that from an outage, after which it needs its files.
+Only something outside the process could stop that write. Its launcher is frozen or cut off with it when the fault is the node's, and POSIX lets no process take an open descriptor from another. So no fix is possible for a node's fault.

@@ -4,12 +4,16 @@ Found by a model that wrote none of the code, testing the resilient loop. The pr
 
 **Swapped pointers.** A model protects two time levels, and swaps its pointers to them at each step. No library can tell with these calls.
 A valid model that chooses its level by the parity of its protected step makes the same calls, with the same addresses and the same bytes in them.
+Both were run: they saved the same values at step 5, and after the same restore one ended on 3145728 and the other on 786432.
 
 **`move_alloc`.** The commit saved a freed block. It now asks `malloc` for blocks of each array's size, and ends the job if one overlaps the array. That never blames a live array.
 `a_commit_refuses_an_array_that_move_alloc_has_freed` in [checkpoints.rs](../../tests/suite/checkpoints.rs) was seen to fail without it. It costs up to 8 allocations for each array of at most 32 MiB, and was not timed.
 
 It misses a block that `malloc` does not offer, above all one that has been allocated again. That is live memory at the protected address, just as in a valid model.
 Standing in for `free` would not close the gap, since a model that rotates its time levels by `move_alloc` frees nothing.
+
+**`matmul`.** A later tester found that gfortran 12 and 14 move the array in `level = matmul(layers, weights)`, against the standard. That was wrong after a fault, and [is now refused](../../tests/known/matmul_moves_a_protected_array) even without one.
+`-finline-matmul-limit=0` avoids it, but `mpifort` does not add that, since it could change the bits of any program's results.
 
 **Tests.** [swapped_protected_arrays_restore_wrongly](../../tests/known/swapped_protected_arrays_restore_wrongly) and
 [commit_saves_a_reallocated_array_from_freed_memory](../../tests/known/commit_saves_a_reallocated_array_from_freed_memory), which are expected to fail.

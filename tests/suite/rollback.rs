@@ -240,3 +240,23 @@ fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
     assert_failed(&run("transposed"), "has changed its order in memory");
     assert_failed(&run("masked"), "has a mask");
 }
+
+#[test]
+fn no_fault_jumps_over_pythons_interpreter() {
+    let (python, script) = (
+        Program::at(built("python/bin/python", "make mpi4py")),
+        repository().join("tests/programs/fatal_pass.py"),
+    );
+    let path = format!("PYTHONPATH={}", built("prefix/lib/python", "make").display());
+    let run = |handler| {
+        Site::new()
+            .job(&path, &python, &format!("-B {} {handler}", script.display()))
+            .layout("3x1")
+            .options("--spares 1")
+            .run()
+    };
+    let (fatal, returning) = (run("ERRORS_ARE_FATAL"), run("ERRORS_RETURN"));
+    assert_failed(&fatal, "MPI_Barrier");
+    assert!(!fatal.stderr.contains("going on from"), "{fatal}");
+    assert!(returning.status.success() && returning.stderr.contains("going on from"), "{returning}");
+}

@@ -485,6 +485,7 @@ impl<'job> Supervisor<'job> {
             Statement::Bequeathed(relic) => {
                 self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
             }
+            Statement::Started => {}
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {
                 // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.

@@ -32,6 +32,8 @@ struct Pass {
     /// The first that a call has met. The pass has then failed, whatever it returns.
     fault: Option<Failure>,
     older: Arc<Baseline>,
+    /// A jump would wreck an interpreter. Python's module says so by giving its function as the context too.
+    may_jump: bool,
 }
 
 /// No vote can follow, and the other ranks would take the end of this process alone for a fault. So the job ends.
@@ -103,7 +105,8 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 .into_iter()
                 .map(|name| (name, Region::default()))
                 .collect();
-            *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone() });
+            let may_jump = context.pointer().addr() != function as usize;
+            *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone(), may_jump });
             checkpoints.enter_program();
             let mut code = SUCCESS;
             with_landing(&mut |landing| {
@@ -183,7 +186,7 @@ pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
     let fault = error.failure().filter(|failure| shoal_checkpoint::is_fault(failure))?;
     let older_requests = {
         let mut pass = lock(&PASS);
-        let pass = pass.as_mut()?;
+        let pass = pass.as_mut().filter(|pass| pass.may_jump || !is_unasked)?;
         pass.fault.get_or_insert_with(|| fault.clone());
         pass.older.requests.clone()
     };
@@ -271,7 +274,7 @@ fn check_at_rest(checkpoints: &Checkpoints, arrays: &BTreeMap<String, Region>) -
     if let Some((name, _)) = arrays.iter().find(|(_, region)| shoal_os::freed::is_surely_freed(region)) {
         fail!(
             ERR_BUFFER,
-            "the protected array `{name}` has been freed; protect its name with a count of 0, and then with any new array"
+            "the protected array `{name}` has been freed; in Fortran, assign to it with `(:)`, or else protect its name with a count of 0, and then with any new array"
         );
     }
     if request::is_any_active() {
