@@ -16,6 +16,10 @@ static int pass(void *way) {
         exit(2);
     if (rank == 0 && strcmp(way, "input-inside") == 0)
         getchar();
+    while (!error && strcmp(way, "endless") == 0) {
+        usleep(20000);
+        error = MPI_Barrier(WORLD);
+    }
     if (error || has_replacement)
         return error;
     MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);

@@ -69,6 +69,7 @@ mod user_operations;
 mod window_completion;
 mod windows;
 mod witnesses;
+mod wrappers;
 
 use std::process::Command;
 

@@ -327,3 +327,24 @@ fn a_missing_working_directory_is_named() {
         .run_under_slurm("salloc --quiet --nodes=2 build/prefix/bin/mpiexec -wdir /nonexistent");
     assert!(!run.status.success() && run.stderr.contains("-wdir /nonexistent: No such file"), "{run}");
 }
+
+#[test]
+fn a_copy_of_mpiexec_starts_a_job() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let copy = folder.path().join("mpiexec");
+    crate::output(
+        std::process::Command::new("cp").arg(shoal_tests::built("prefix/bin/shoal", "make")).arg(&copy),
+    );
+    let run =
+        case("nodes 0").run_under_slurm(&format!("salloc --nodes=3 --ntasks-per-node=4 {}", copy.display()));
+    assert_eq!(run.assert_passed(), 12);
+}
+
+#[test]
+fn a_rank_that_fails_late_in_start_up_ends_the_job() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let job = case("nodes 0").env("SHOAL_JOIN_DIR", folder.path().to_str().unwrap());
+    assert_eq!(job.run_under_slurm(SBATCH).assert_passed(), 12);
+    let run = job.env("SHOAL_STARTUP_DEADLINE", "60s").run_under_slurm(SBATCH);
+    assert!(!run.status.success() && run.stderr.contains("while others wait for it in start-up"), "{run}");
+}

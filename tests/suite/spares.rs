@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::output;
 
 /// Three ranks of the resilient loop, of which rank 1 crashes. Each starts in `lines`, with the command in `$@` and a new folder in `$DIR`.
-fn scripted(lines: &str) -> (Job, TempDir) {
+pub fn scripted(lines: &str) -> (Job, TempDir) {
     let folder = TempDir::new().unwrap();
     let script = folder.path().join("script");
     fs::write(&script, lines).unwrap();
@@ -206,6 +206,11 @@ fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
             ("$RELIEVED input-unread < input", false),
             ("$RELIEVED input-before < /dev/null", false),
             ("env KEEP_FIRST=1 $RELIEVED input-before < input", false),
+            ("sh -c 'cat | $RELIEVED input-early' < input", true),
+            ("sh -c 'cat input - | $RELIEVED input-before' < input", true),
+            ("sh -c 'cat > in$$; exec $RELIEVED input-before < in$$' < input", true),
+            ("sh -c 'cat input - | $RELIEVED input-before' < /dev/null", false),
+            ("sh -c 'cat input | $RELIEVED input-early' < input", false),
         ] {
             let (status, errors) = in_shell(&format!(
                 "echo 5 > input; shoal run --timeout 120 --layout 3x1 {spares} -- {command}"
@@ -422,5 +427,73 @@ fn no_launcher_waits_once_the_ranks_of_all_machines_have_died() {
     let job = job.options(&format!("--timeout 100 --respawn --join-dir {}", folder.path().display()));
     for run in job.env("VICTIMS", "0x1ff").run_on_machines(3) {
         assert_eq!(run.status.code(), Some(137), "{run}");
+    }
+}
+
+/// Starts a job of `lost_twice.c` in the background as `$first`, and waits until it lacks a spare.
+fn after_first_loss(lines: &str) -> (Option<i32>, String) {
+    in_shell(&format!(
+        "MODEL={}; await() {{ until grep -qs \"$1\" $2; do kill -0 $first || exit 99; sleep 0.1; done; }}
+        shoal run --timeout 90 --layout 3x1 --join-dir join $MODEL 2> errors & first=$!
+        trap 'cat errors >&2' EXIT
+        await 'too few spares' errors
+        {lines}",
+        Program::test("lost_twice").path().display()
+    ))
+}
+
+#[test]
+fn a_node_that_has_joined_respawns_its_only_rank_if_that_stays_stopped() {
+    let (status, errors) = after_first_loss(
+        "FAULT=19 shoal run --timeout 90 --join --respawn --join-dir join -n 1 $MODEL && wait $first",
+    );
+    assert!(status == Some(0) && errors.contains("killing it to respawn it"), "{status:?}: {errors}");
+}
+
+#[test]
+fn sigterm_ends_the_wait_for_new_spares_after_a_crash_on_a_node_that_has_joined() {
+    let (status, errors) = after_first_loss(
+        "FAULT=9 shoal run --timeout 90 --join --join-dir join -n 1 $MODEL
+        until [ $(grep -c 'too few spares' errors) = 2 ]; do kill -0 $first || exit 99; sleep 0.1; done
+        kill $first; wait $first",
+    );
+    assert!(status != Some(0) && errors.contains("0 spares are left"), "{status:?}: {errors}");
+}
+
+/// Silences a node by `options`, and sends SIGTERM `delay_s` after `cue`.
+fn assert_sigterm_ends_the_wait(options: &str, cue: &str, delay_s: u64) {
+    let (job, folder) = scripted(r#"trap '' TERM; exec "$RELIEVED" endless"#);
+    let job = job.env("RELIEVED", Program::test("relieved").path().to_str().unwrap()).options(options);
+    let join = folder.path().join("join");
+    let job = job.options(&format!("--timeout 80 --join-dir {}", join.display())).start(cue);
+    std::thread::sleep(std::time::Duration::from_secs(delay_s));
+    let (status, printed) = job.end_with(Signal::TERM);
+    assert!(
+        !status.success() && printed.contains("0 spares are left") && !printed.contains("--timeout"),
+        "{printed}"
+    );
+}
+
+#[test]
+fn sigterm_ends_the_wait_for_the_spare_of_a_silent_rank() {
+    assert_sigterm_ends_the_wait("--fault pause:node=1@1s", "waiting for more to join", 0);
+}
+
+#[test]
+fn sigterm_ends_the_wait_though_it_came_before_the_rank_was_left_out() {
+    assert_sigterm_ends_the_wait("--fault cut:node=1@1s", "applied at", 6);
+}
+
+#[test]
+fn sigterm_ends_the_wait_for_a_respawn_that_does_not_come() {
+    assert_sigterm_ends_the_wait("--fault cut:node=1@1s --respawn", "waiting for more to join", 0);
+}
+
+#[test]
+fn spares_do_not_replace_ranks_that_obey_sigterm_by_exiting() {
+    for options in ["--spares 2", "--spares 4 --respawn"] {
+        let job = Program::test("obedient").job("").layout("2x1").options(options);
+        let (status, printed) = job.start("step 3\n").end_with(Signal::TERM);
+        assert!(!status.success() && !printed.contains("step 30"), "{status}: {printed}");
     }
 }

@@ -75,13 +75,21 @@ fn main() -> ExitCode {
 }
 
 /// Returns the exit status.
+fn is_mpiexec(path: impl AsRef<Path>) -> bool {
+    path.as_ref().file_name().is_some_and(|name| name == "mpiexec" || name == "mpirun")
+}
+
+/// The first argument that makes this executable a task of Slurm's. To a copy called `mpiexec`, `task` would name a program.
+fn task_word(executable: impl AsRef<Path>) -> &'static str {
+    if is_mpiexec(executable) { "--shoal-task" } else { "task" }
+}
+
 fn obey(mut words: Vec<OsString>) -> Result<u8> {
-    let name = words.first().and_then(|path| Path::new(path).file_name());
-    if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {
-        return mpiexec::run(words);
-    }
-    if words.get(1).is_some_and(|word| word == "task") {
+    if matches!(&words[..], [executable, word, ..] if word == task_word(executable)) {
         return mpiexec::run_as_task(words.split_off(1));
+    }
+    if words.first().is_some_and(is_mpiexec) {
+        return mpiexec::run(words);
     }
     if words.get(1).is_some_and(|word| word == "srun") {
         return srun::run_on_all_tasks(&words[2..]);

@@ -100,7 +100,8 @@ fn run(
     }
     let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
     srun.args(FLAGS).args(tasks.map(|tasks| format!("--ntasks={tasks}")));
-    srun.arg(env::current_exe()?).arg("task").args(words);
+    let executable = env::current_exe()?;
+    srun.arg(&executable).arg(crate::task_word(&executable)).args(words);
     let job = StepJob {
         is_newcomer: settings.join == Join::On,
         timeouts: settings.timeouts,

@@ -4,8 +4,8 @@
 
 use std::fs::{self, File, FileTimes};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::{Mutex, PoisonError};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{MemfdFlags, fstat, memfd_create};
@@ -21,6 +21,7 @@ const NAME: &str = "shoal-missing-input";
 pub const OWN_INPUT: &str = "/proc/self/fd/0";
 
 static WATCHED: Mutex<Option<Checked>> = Mutex::new(None);
+static GIVEN: OnceLock<Checked> = OnceLock::new();
 
 /// Makes one, for one process.
 pub fn create() -> io::Result<File> {
@@ -31,7 +32,20 @@ pub fn create() -> io::Result<File> {
 
 /// Whether this process has one.
 pub fn is_in_place() -> bool {
-    fs::read_link(OWN_INPUT).is_ok_and(|it| it.to_string_lossy().contains(NAME))
+    is_one(libc::STDIN_FILENO)
+}
+
+fn is_one(descriptor: RawFd) -> bool {
+    fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.to_string_lossy().contains(NAME))
+}
+
+/// From now on [`has_been_read`] also speaks of the one that the launcher gave to this process's wrapper, and under this number.
+pub fn watch_given(descriptor: RawFd) -> io::Result<()> {
+    if is_one(descriptor) {
+        let copy = fcntl_dupfd_cloexec(crate::launch::inherited(descriptor)?, FIRST_FREE)?;
+        GIVEN.get_or_init(|| Checked::new(copy));
+    }
+    Ok(())
 }
 
 /// From now on [`has_been_read`] speaks of the one that is in place, if any, even once the program has closed it.
@@ -45,5 +59,5 @@ pub fn has_been_read() -> bool {
     let is_touched = |file: BorrowedFd| fstat(file).map(|it| it.st_atime) != Ok(0);
     let watched = WATCHED.lock().unwrap_or_else(PoisonError::into_inner);
     is_in_place() && is_touched(io::stdin().as_fd())
-        || watched.as_ref().is_some_and(|it| it.get().is_ok_and(|it| is_touched(it.as_fd())))
+        || watched.iter().chain(GIVEN.get()).any(|it| it.get().is_ok_and(|it| is_touched(it.as_fd())))
 }

@@ -22,6 +22,9 @@ pub enum Error {
         "this rank is running already, and cannot join its job again; to start an MPI program from a rank, put Shoal's `mpiexec -n 1` before it"
     )]
     InUse,
+    /// An earlier program has ended this rank's session with Hydra.
+    #[error("under Hydra, a task cannot run a second MPI program; launch each by itself, or use `shoal run`")]
+    Spent,
     /// The launcher answered with an error.
     #[error("the launcher refused: {0}")]
     Refused(String),

@@ -97,8 +97,12 @@ pub fn are_together(one: &Process, other: &Process) -> bool {
 
 /// This process's living descendants, each after its parent.
 pub fn descendants() -> Vec<Process> {
+    descendants_of(process::getpid())
+}
+
+pub fn descendants_of(ancestor: Pid) -> Vec<Process> {
     let mut children = children_of_all();
-    let mut family = children.remove(&process::getpid()).unwrap_or_default();
+    let mut family = children.remove(&ancestor).unwrap_or_default();
     let mut next = 0;
     while let Some(member) = family.get(next) {
         family.extend(children.remove(&member.pid).unwrap_or_default());

@@ -23,6 +23,8 @@ pub struct Ledger {
     excused: Option<BTreeSet<Process>>,
     /// The processes of any machine that have failed by themselves, with their statuses, in order.
     crashes: Vec<(Process, u8)>,
+    /// The processes of any machine that the job has lost, in whatever way.
+    losses: BTreeSet<Process>,
     /// The processes whose loss the running job has recovered from.
     recovered: BTreeSet<Process>,
     knows_numbers: bool,
@@ -71,6 +73,7 @@ impl Ledger {
             failures: Vec::new(),
             excused: None,
             crashes: Vec::new(),
+            losses: BTreeSet::new(),
             recovered: BTreeSet::new(),
             knows_numbers: false,
         }
@@ -84,6 +87,7 @@ impl Ledger {
     pub fn begin_program(&mut self) {
         if self.excused.take().is_some() {
             self.crashes.clear();
+            self.losses.clear();
             self.recovered.clear();
             self.accounts.values_mut().for_each(|account| account.has_finished = false);
         }
@@ -102,6 +106,10 @@ impl Ledger {
     /// Whether the job's processes say what their numbers are. Those of the releases before this one do not.
     pub fn knows_numbers(&self) -> bool {
         self.knows_numbers
+    }
+
+    pub fn note_losses(&mut self, processes: &[Range<Process>]) {
+        self.losses.extend(processes.iter().cloned().flatten());
     }
 
     pub fn note_recovery(&mut self, processes: &[Range<Process>]) {
@@ -143,12 +151,13 @@ impl Ledger {
     pub fn note_crash(&mut self, process: Process, status: u8) -> bool {
         let is_news = self.crashes.iter().all(|&(other, _)| other != process);
         self.crashes.extend(is_news.then_some((process, status)));
+        self.losses.insert(process);
         is_news
     }
 
-    /// Whether the job has yet to recover from a crash.
-    pub fn has_open_crash(&self) -> bool {
-        self.crashes.iter().any(|(process, _)| !self.recovered.contains(process))
+    /// Whether the job has yet to recover from a loss.
+    pub fn has_open_loss(&self) -> bool {
+        !self.losses.is_subset(&self.recovered)
     }
 
     pub fn has_crash(&self) -> bool {

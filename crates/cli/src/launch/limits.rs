@@ -75,8 +75,14 @@ pub const HARMLESS_PAUSE: Duration = Duration::from_secs(4);
 /// How long a rank may stay stopped while others wait for it in start-up, or if they end without it.
 pub const STALL: Duration = Duration::from_secs(8);
 
-/// How long spares and the victims of injected faults may outlast a job that has finished. Any call returns within it.
+/// For about how long a rank that is left out has been silent, and has held up the others.
+pub const SILENCE: Duration = Duration::from_secs(10);
+
+/// How long a program may outlast a job that has finished without it. Any call returns within it.
 pub const STRANDED: Duration = Duration::from_secs(30);
+
+/// A wrapper is killed once it has started its failed program again this often, for at least [`STRANDED`].
+pub const FUTILE_STARTS: usize = 20;
 
 /// How long the ranks of a job that is over get to say why, before they are killed.
 pub const LAST_WORDS: Duration = Duration::from_millis(500);
@@ -93,6 +99,9 @@ pub const HASTY_LINGER: Duration = Duration::from_secs(2);
 
 /// How long after a signal that asks the ranks to end the launcher says that it is still waiting for them.
 pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
+
+/// A rank that exits within this of SIGINT or SIGTERM is taken to obey that, so spares that had the signal do not replace it.
+pub const OBEDIENCE: Duration = Duration::from_secs(60);
 
 /// How long a signal is held back, since a sender that goes through all processes may come to the launcher first.
 pub const BROADCAST_LAG: Duration = Duration::from_millis(250);

@@ -20,7 +20,7 @@
 pub mod capacity;
 mod clock;
 mod console;
-mod epitaph;
+mod ending_mark;
 mod family;
 mod fault;
 mod floor;
@@ -29,6 +29,7 @@ mod injector;
 mod ledger;
 mod limits;
 mod machines;
+mod noticeboard;
 mod program;
 mod proxies;
 mod proxy;

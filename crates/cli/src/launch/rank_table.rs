@@ -41,7 +41,7 @@ pub struct RankTable {
 #[derive(Clone, Copy, Default)]
 struct Entry {
     state: State,
-    /// Whether an injected fault may have cost it its place in the job.
+    /// Whether an injected fault may have cost it its place in the job, or the launcher has killed its program.
     is_hit: bool,
     /// Since when an injected fault has kept it stopped.
     paused_since: Option<Instant>,
@@ -120,7 +120,7 @@ impl RankTable {
 
     /// One of these processes that is stopped and has not withdrawn, unless the job has finished.
     pub fn find_stopped_member(&self, processes: &BTreeSet<Process>) -> Option<Rank> {
-        if processes.is_empty() || self.count(State::Stopped) == 0 || self.ledger.has_finished() {
+        if processes.is_empty() || self.ledger.has_finished() {
             return None;
         }
         let stopped =
@@ -215,18 +215,19 @@ impl RankTable {
 
     /// Whether the job has finished without all that still run, and those may not know it.
     pub fn are_only_stranded_left(&self) -> bool {
-        let mut running = self.entries.iter().enumerate().filter(|(_, entry)| entry.state == State::Running);
-        let is_stranded = |(rank, entry): (Rank, &Entry)| {
-            self.ledger.is_excused(rank)
-                && (entry.is_hit || !entry.has_withdrawn && !self.ledger.has_finalized(rank))
-        };
-        self.count(State::Running) > 0 && running.all(is_stranded)
+        let mut running = (0..self.entries.len()).filter(|&rank| self.entries[rank].state == State::Running);
+        self.count(State::Running) > 0 && running.all(|rank| self.is_stranded(rank))
     }
 
-    /// Whether a rank still runs that began as a working one, and that no injected fault has hit.
-    pub fn has_running_worker(&self, spares: usize) -> bool {
-        let mut workers = self.entries.iter().take(self.entries.len().saturating_sub(spares));
-        workers.any(|entry| entry.state == State::Running && !entry.is_hit && !entry.is_respawned)
+    pub fn stranded(&self) -> impl Iterator<Item = Rank> {
+        (0..self.entries.len()).filter(|&rank| self.is_stranded(rank))
+    }
+
+    fn is_stranded(&self, rank: Rank) -> bool {
+        let entry = &self.entries[rank];
+        matches!(entry.state, State::Running | State::Stopped)
+            && self.ledger.is_excused(rank)
+            && (entry.is_hit || !entry.has_withdrawn && !self.ledger.has_finalized(rank))
     }
 
     /// Whether it was respawned, and the job has not admitted it yet.

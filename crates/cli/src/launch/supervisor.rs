@@ -3,7 +3,7 @@
 //! Until Shoal's start-up is over, a failure on any machine ends the job on all, and all end together. From then
 //! on each supervisor minds its own ranks, and only a member's abort on another machine can end them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender};
@@ -15,15 +15,16 @@ use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
-use super::epitaph::Epitaph;
+use super::ending_mark::EndingMark;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::ledger::{Objection, Process};
 use super::limits::{
-    CRASH_NEWS_INTERVAL, LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL,
-    STRANDED, TICK,
+    CRASH_NEWS_INTERVAL, LAST_WORDS, LINGER, OBEDIENCE, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO,
+    SIGNAL_NOTICE, SILENCE, STALL, STRANDED, TICK,
 };
 use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
+use super::noticeboard::Noticeboard;
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
 use super::relics::Relic;
@@ -63,11 +64,12 @@ pub struct Supervisor<'job> {
     /// For how long no machine is known to have had a rank.
     extinct_for: Option<Duration>,
     has_told_of_extinction: bool,
-    epitaph: Option<Epitaph>,
+    noticeboard: Option<Noticeboard>,
+    ending_mark: EndingMark,
     injector: Injector<'job>,
     rank_table: RankTable,
     respawns_left: usize,
-    /// The processes that the job has left out. Only a job with respawns keeps them.
+    /// The processes that the job has left out. Only a job that nodes can join keeps them.
     left_out: BTreeSet<Process>,
     barrier: Barrier,
     /// Why no barrier can be completed any more, once that is known.
@@ -87,8 +89,15 @@ pub struct Supervisor<'job> {
     deserted_for: Option<Duration>,
     /// For how long only ranks have run that may be waiting, behind a cut, for a job that has finished.
     stranded_for: Option<Duration>,
+    has_killed_stragglers: bool,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
+    /// When the last SIGINT or SIGTERM came. The other requests to end may be mere warnings.
+    last_order_to_end: Option<Instant>,
+    /// Whether a rank of any machine has chosen to end since then.
+    is_order_obeyed: bool,
+    /// The spares that have ignored a request to end, and when.
+    heedless_spares: BTreeMap<Rank, Instant>,
     /// Whether such a signal may have ended a rank here, or has found none left. Ranks may also outlive one, and crash later.
     is_ending_on_request: bool,
     /// When to say that ranks have outlived that signal.
@@ -141,7 +150,8 @@ impl<'job> Supervisor<'job> {
             extinct_for: None,
             has_told_of_extinction: false,
             survivors: Survivors::new(&tree, job.outage_deadline),
-            epitaph: None,
+            noticeboard: None,
+            ending_mark: EndingMark::new(job.ending_mark.clone()),
             tree,
             injector,
             rank_table: RankTable::new(&job.site, job.timeouts, job.is_newcomer),
@@ -156,7 +166,11 @@ impl<'job> Supervisor<'job> {
             stalled_for: None,
             deserted_for: None,
             stranded_for: None,
+            has_killed_stragglers: false,
             request_to_end: None,
+            last_order_to_end: None,
+            is_order_obeyed: false,
+            heedless_spares: BTreeMap::new(),
             is_ending_on_request: false,
             reminder: None,
             time_limit: job.time_limit,
@@ -190,11 +204,14 @@ impl<'job> Supervisor<'job> {
                 self.watch_barrier();
                 self.look_for_epitaph();
                 self.kill_for_respawning();
+                self.kill_heedless_spares();
                 let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
                 time_while(self.rank_table.are_only_stranded_left(), &mut self.stranded_for);
+                self.kill_stranded();
             }
+            self.ending_mark.update(|| self.rank_table.ledger.has_open_loss());
             self.watch_extinction();
             self.remind();
             if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() {
@@ -210,8 +227,8 @@ impl<'job> Supervisor<'job> {
         }
         self.await_recovery(inbox);
         let excused = self.rank_table.ledger.excused();
-        if let Some(epitaph) = self.epitaph.as_ref().filter(|_| excused.is_some() || self.abort.is_some()) {
-            epitaph.write(excused);
+        if let Some(board) = self.noticeboard.as_ref().filter(|_| excused.is_some() || self.abort.is_some()) {
+            board.post_epitaph(excused);
         }
         self.wind_up(events, inbox)
     }
@@ -231,7 +248,9 @@ impl<'job> Supervisor<'job> {
 
     fn look_for_epitaph(&mut self) {
         let are_all_stopped = self.rank_table.count(State::Running) == 0 && !self.rank_table.have_all_ended();
-        if let Some(excused) = self.epitaph.as_ref().filter(|_| are_all_stopped).and_then(Epitaph::read) {
+        if let Some(excused) =
+            self.noticeboard.as_ref().filter(|_| are_all_stopped).and_then(Noticeboard::epitaph)
+        {
             if let Some(excused) = excused {
                 self.excuse(excused);
             }
@@ -278,7 +297,10 @@ impl<'job> Supervisor<'job> {
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
         let abort = self.pending_abort().map(|(time, _)| time);
-        [tick, curfew, fault, abort, self.reminder, self.time_limit].into_iter().flatten().min()
+        [tick, curfew, fault, abort, self.reminder, self.time_limit, self.ending_mark.next_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn has_finished(&self) -> bool {
@@ -290,16 +312,34 @@ impl<'job> Supervisor<'job> {
         !self.tree.is_alone() && !self.has_started && self.verdict.is_none() && self.request_to_end.is_none()
     }
 
-    fn finish_if_over(&mut self) {
-        // A lost rank's wrapper may be saving its files.
-        if self.stranded_for >= Some(STRANDED) && self.rank_table.has_running_worker(self.job.spares) {
-            self.stranded_for = Some(Duration::ZERO);
+    /// Kills the programs that the job has finished without. Their wrappers may have files to save, and are waited for.
+    fn kill_stranded(&mut self) {
+        let has_stragglers = self.deserted_for >= Some(LAST_WORDS)
+            && self.rank_table.stranded().next().is_some()
+            && !std::mem::replace(&mut self.has_killed_stragglers, true);
+        if has_stragglers || self.stranded_for >= Some(STRANDED) {
+            if has_stragglers {
+                self.announce_stragglers();
+            }
+            (self.deserted_for, self.stranded_for) = (None, Some(Duration::ZERO));
             self.proxies.order_all(&Order::StopAnnouncing);
-            self.proxies.order_all(&Order::KillPrograms);
+            for rank in Vec::from_iter(self.rank_table.stranded()) {
+                self.rank_table.hit(rank);
+                self.proxies.order(self.job.site.layout.node_of(rank), &Order::KillProgram(rank));
+            }
         }
+    }
+
+    fn announce_stragglers(&self) {
+        if let Some(rank) = self.rank_table.first(State::Stopped) {
+            let example = self.job.site.describe(rank);
+            say(format_args!("only stopped ranks are left, such as {example}; killing them"));
+        }
+    }
+
+    fn finish_if_over(&mut self) {
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
         let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
-            || self.stranded_for.is_some_and(|time| time >= STRANDED)
             || (!self.job.has_other_machines || self.extinct_for >= Some(STALL))
                 && self.rank_table.are_only_applicants_left();
         let pace = match self.curfew {
@@ -308,9 +348,8 @@ impl<'job> Supervisor<'job> {
             _ => return,
         };
         if self.pace < Some(pace) {
-            if let (Pace::Patient, Some(rank)) = (pace, self.rank_table.first(State::Stopped)) {
-                let example = self.job.site.describe(rank);
-                say(format_args!("only stopped ranks are left, such as {example}; killing them"));
+            if pace == Pace::Patient {
+                self.announce_stragglers();
             }
             self.pace = Some(pace);
             if is_deserted && self.rank_table.ledger.has_finished() {
@@ -483,6 +522,15 @@ impl<'job> Supervisor<'job> {
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
             Statement::Bequeathed(relic) => self.relics.push(relic),
+            Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
+            Statement::Crashing(status)
+                if self.has_started && self.curfew.is_none() && self.request_to_end.is_none() =>
+            {
+                if !self.rank_table.is_victim(rank) {
+                    self.note_crash(rank, status);
+                }
+            }
+            Statement::Started | Statement::Crashing(_) => {}
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {
                 // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.
@@ -492,6 +540,7 @@ impl<'job> Supervisor<'job> {
                 ledger.note_finish(rank);
                 self.excuse(excused);
             }
+            Statement::Failed(processes) => ledger.note_losses(&processes),
             Statement::LeftOut(processes) => self.note_left_out(processes),
             Statement::Recovered(processes) => ledger.note_recovery(&processes),
             Statement::FailedFinalize => ledger.note_failed_finalize(rank),
@@ -531,6 +580,7 @@ impl<'job> Supervisor<'job> {
             Note::Absent(reason) => self.note_absence(reason),
             Note::Failed(process, status) => {
                 if self.rank_table.ledger.note_crash(process, status) {
+                    self.is_order_obeyed |= status <= 128;
                     self.tree.flood(&Note::Failed(process, status));
                 }
             }
@@ -634,12 +684,13 @@ impl<'job> Supervisor<'job> {
             if std::mem::replace(&mut self.has_started, true) {
                 self.stop_respawning();
             }
-            self.epitaph = self
+            self.noticeboard = self
                 .job
                 .join_directory
                 .as_deref()
                 .filter(|_| self.job.has_other_machines)
-                .and_then(Epitaph::of_current_job);
+                .and_then(Noticeboard::of_current_job);
+            self.left_out.clear();
             self.rank_table.begin_program();
             self.tree.outlast_outages(self.job.outage_deadline);
             self.injector.start_clock(Origin::Startup);
@@ -648,24 +699,52 @@ impl<'job> Supervisor<'job> {
 
     fn note_left_out(&mut self, processes: Vec<Range<Process>>) {
         let before = self.left_out.len();
-        self.left_out.extend(processes.iter().cloned().flatten().filter(|_| self.job.respawns > 0));
-        if self.left_out.len() > before {
-            self.tree.flood(&Note::LeftOut(processes));
+        self.left_out
+            .extend(processes.iter().cloned().flatten().filter(|_| self.job.join_directory.is_some()));
+        if self.left_out.len() == before {
+            return;
+        }
+        self.rank_table.ledger.note_losses(&processes);
+        if self.last_order_to_end.is_some_and(|time| time.elapsed() < SILENCE) {
+            self.end_wait_for_spares();
+        }
+        self.tree.flood(&Note::LeftOut(processes));
+        if let Some(board) = &self.noticeboard {
+            let _ = board.post_left_out(&self.left_out);
         }
     }
 
     /// A rank that stays stopped never learns that it was left out, and so would never make room for a new process.
     fn kill_for_respawning(&mut self) {
-        if self.respawns_left > 0
-            && !self.injector.will_wake_ranks()
-            && let Some(rank) = self.rank_table.find_stopped_member(&self.left_out)
+        if self.respawns_left == 0
+            || self.rank_table.count(State::Stopped) == 0
+            || self.injector.will_wake_ranks()
         {
+            return;
+        }
+        let posted = self.noticeboard.as_ref().map(Noticeboard::left_out).unwrap_or_default();
+        if let Some(rank) = self.rank_table.find_stopped_member(&(&self.left_out | &posted)) {
             say(format_args!(
                 "{} is stopped, and was left out; killing it to respawn it",
                 self.job.site.describe(rank)
             ));
             self.rank_table.withdraw(rank);
-            self.proxies.order(self.job.site.layout.node_of(rank), &Order::KillStopped(rank));
+            self.proxies.order(self.job.site.layout.node_of(rank), &Order::KillProgram(rank));
+        }
+    }
+
+    /// They would take the places of the ranks that obey, and run the job to its end.
+    fn kill_heedless_spares(&mut self) {
+        let is_recent = |time: Instant| time.elapsed() < OBEDIENCE;
+        if self.is_order_obeyed && self.last_order_to_end.is_some_and(is_recent) {
+            for (rank, _) in
+                std::mem::take(&mut self.heedless_spares).into_iter().filter(|it| is_recent(it.1))
+            {
+                self.rank_table.hit(rank);
+                self.respawns_left = 0;
+                self.ending_mark.end_all_waits();
+                self.proxies.order(self.job.site.layout.node_of(rank), &Order::KillProgram(rank));
+            }
         }
     }
 
@@ -674,16 +753,15 @@ impl<'job> Supervisor<'job> {
         if std::mem::take(&mut self.respawns_left) > 0 {
             say("--respawn covers only a script's first MPI program; to cover this one, launch it by itself");
             if !self.job.has_other_machines {
-                self.expect_no_new_spares();
+                self.ending_mark.end_all_waits();
             }
         }
     }
 
-    /// Without this, ranks that lack spares wait until `SHOAL_OUTAGE_DEADLINE`.
-    fn expect_no_new_spares(&self) {
-        if let Some(mark) = &self.job.ending_mark {
-            let _ = std::fs::write(mark, "");
-        }
+    /// Ranks that wait for spares run no step, in which they would act on a signal. A respawn may yet let them.
+    fn end_wait_for_spares(&mut self) {
+        let may_respawn = self.respawns_left > 0 && self.rank_table.count(State::Ended) == 0;
+        self.ending_mark.end_this_wait(if may_respawn { STRANDED } else { Duration::ZERO });
     }
 
     fn bury(&mut self, rank: Rank, ending: Ending) {
@@ -721,8 +799,10 @@ impl<'job> Supervisor<'job> {
             || matches!(ending, Ending::Unfinalized(ABOVE_ALL_SIGNALS..));
         let has_obeyed = is_as_asked || self.request_to_end.is_some() && has_chosen_to_end;
         self.is_ending_on_request |= has_obeyed || self.request_to_end.is_some() && ending.status() <= 128;
+        self.heedless_spares.remove(&rank);
+        self.is_order_obeyed |= has_obeyed && matches!(ending, Ending::Unfinalized(_));
         if has_obeyed && self.has_started {
-            self.expect_no_new_spares();
+            self.ending_mark.end_all_waits();
         }
         let may_respawn =
             self.has_started && self.curfew.is_none() && !has_obeyed && !self.injector.is_restarting();
@@ -785,11 +865,9 @@ impl<'job> Supervisor<'job> {
         self.proxies.order_all(&Order::StopAnnouncing);
         self.rank_table.ledger.note_request_to_end();
         self.is_ending_on_request |= self.pace.is_some();
-        // Ranks that wait for spares run no step, in which they would act on the signal. The other requests may be mere warnings.
-        let may_lack_spares = self.rank_table.ledger.has_open_crash()
-            && (self.respawns_left == 0 || self.rank_table.count(State::Ended) > 0);
-        if [SIGINT, SIGTERM].contains(&signal) && self.has_started && may_lack_spares {
-            self.expect_no_new_spares();
+        if [SIGINT, SIGTERM].contains(&signal) && self.has_started {
+            (self.last_order_to_end, self.is_order_obeyed) = (Some(Instant::now()), false);
+            self.end_wait_for_spares();
         }
         // A stopped rank could not act on it.
         self.signal_all(SIGCONT);

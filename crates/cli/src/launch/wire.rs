@@ -50,10 +50,8 @@ pub enum Order {
     SignalAll(i32),
     /// Signals every rank, and none of their helpers, such as filters of their output.
     SignalRanks(i32),
-    /// Kills each process that has called `MPI_Init`, and leaves its wrapper to finish.
-    KillPrograms,
-    /// Kills a stopped rank, and its wrapper only if that is stopped too.
-    KillStopped(Rank),
+    /// Kills the process that has called `MPI_Init`, and the rank's outermost wrapper only if that is stopped.
+    KillProgram(Rank),
     /// Kills a rank if it is still there, and starts it again.
     Restart(Rank),
     /// Starts a new spare in the place of a rank that has ended.
@@ -115,10 +113,18 @@ pub enum Report {
 pub enum Statement {
     /// It has this number in the job.
     Joined(Process),
+    /// Nobody waits for it in start-up any more.
+    Started,
+    /// It is ending with this status before `MPI_Finalize`, and has a wrapper.
+    Crashing(u8),
+    /// As an idle spare, it has ignored a request to end.
+    IgnoredRequest,
     /// The job has gone on without it.
     Withdrew,
     /// It has finalized with success, in a job that did without these.
     Finished(Vec<Range<Process>>),
+    /// The job has lost these, in whatever way.
+    Failed(Vec<Range<Process>>),
     /// The job has left these out.
     LeftOut(Vec<Range<Process>>),
     /// The program has recovered from the loss of these.

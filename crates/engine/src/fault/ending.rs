@@ -151,10 +151,12 @@ impl<F: Fabric> Engine<F> {
         excused
     }
 
-    /// A number that grows whenever a process is left out, or the program recovers from a loss.
+    /// A number that grows whenever a process fails, or the program recovers from a loss.
     pub fn count_recoveries(&self) -> usize {
         let Worker { view, report, .. } = &self.worker;
         view.failure_log.eviction_state.evicted.len()
+            + view.failure_log.dead.len()
+            + view.failure_log.withdrawn.len()
             + view.failure_log.recovered.len()
             + report.recovered.len()
     }

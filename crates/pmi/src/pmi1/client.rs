@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::net::{RecvFlags, SendFlags, recv, send, sockopt};
 use shoal_os::descriptor::Checked;
 
 use super::line::Line;
@@ -35,6 +35,9 @@ impl Client {
     /// Opens a session on an inherited socket. The arguments are `PMI_FD`, `PMI_RANK` and `PMI_SIZE`.
     pub fn over(socket: OwnedFd, rank: usize, size: usize, deadline: Instant) -> Result<Self, Error> {
         let client = Self { rank, size, ..Self::unopened(socket, deadline) };
+        if sockopt::socket_broadcast(&client) == Ok(true) {
+            return Err(Error::Spent);
+        }
         // A program that a rank starts inherits the socket, but not this lock. Not every launcher would turn it away.
         match fcntl_lock(&client, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::AGAIN) => Err(Error::InUse),
@@ -236,6 +239,10 @@ impl Bootstrap for Client {
         self.ask("finalize", "finalize_ack").ok()?;
         // Without that option Hydra has now closed its end. Other launchers need not expect another word.
         let is_watched = self.is_hydra() && self.ask("get_maxes", "maxes").is_ok();
+        if is_watched {
+            // Whoever now keeps the socket open would read a later program's replies. This option, which means nothing to a stream, marks it.
+            let _ = sockopt::set_socket_broadcast(&*self, true);
+        }
         is_watched.then_some(self.socket)
     }
 

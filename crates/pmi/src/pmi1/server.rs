@@ -28,10 +28,12 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
-    /// [`Status::Starting`](super::Status::Starting). Like the next six, it gets no reply.
+    /// [`Status::Starting`](super::Status::Starting). Like every status, it gets no reply.
     Starting,
     /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
+    /// [`Status::Started`](super::Status::Started).
+    Started,
     /// [`Status::Finished`](super::Status::Finished).
     Excuse(Vec<Range<usize>>),
     /// [`Status::Failed`](super::Status::Failed).
@@ -40,6 +42,8 @@ pub enum Action {
     Recovered(Vec<Range<usize>>),
     /// [`Status::Lost`](super::Status::Lost).
     Lost(Loss, Vec<Range<usize>>),
+    /// [`Status::IgnoredRequest`](super::Status::IgnoredRequest).
+    IgnoredRequest,
     /// [`Status::Ending`](super::Status::Ending).
     Ending(u8),
     /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
@@ -123,6 +127,7 @@ impl Server {
             }
             "withdraw" => return Some(Action::Withdraw),
             "starting" => return Some(Action::Starting),
+            "started" => return Some(Action::Started),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
             "excuse" => {
                 return request.field("runs").map_or(Some(Vec::new()), Self::read_runs).map(Action::Excuse);
@@ -133,11 +138,13 @@ impl Server {
                     .map_or(Some(Vec::new()), Self::read_runs)
                     .map(Action::Recovered);
             }
+            "lost" => return Some(Action::Lost(Loss::Failed, Self::read_runs(request.field("runs")?)?)),
             "left_out" => return Some(Action::Lost(Loss::LeftOut, Self::read_runs(request.field("runs")?)?)),
             "outlived" => {
                 return Some(Action::Lost(Loss::Recovered, Self::read_runs(request.field("runs")?)?));
             }
             "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
+            "ignored" => return Some(Action::IgnoredRequest),
             "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {

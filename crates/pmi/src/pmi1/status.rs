@@ -19,6 +19,8 @@ pub enum Status<'a> {
     Starting,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
+    /// It has passed the last barrier of start-up.
+    Started,
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
     Finished(&'a [usize]),
     /// `MPI_Finalize` has failed.
@@ -27,6 +29,8 @@ pub enum Status<'a> {
     Recovered(&'a [usize]),
     /// The job goes on without these processes.
     Lost(Loss, &'a [usize]),
+    /// It is an idle spare, and has ignored a request to end, since the working ranks handle that.
+    IgnoredRequest,
     /// It is ending with this status, which a wrapper may hide.
     Ending(u8),
     /// As PMI's request of that name, for a launcher that does not serve PMI itself.
@@ -40,6 +44,8 @@ pub enum Status<'a> {
 /// What a running job has done about a process that it has lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
+    /// It has found that the process has failed.
+    Failed,
     /// It has left the process out, which may still exist.
     LeftOut,
     /// The program has recovered.
@@ -76,14 +82,17 @@ impl StatusChannel {
     pub fn tell(&mut self, status: Status) {
         match status {
             Status::Starting => self.0.notify("starting"),
+            Status::Started => self.0.notify("started"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),
             Status::Finished([]) => self.0.notify("excuse"),
             Status::Finished(processes) => self.list("excuse", processes),
             Status::Failed => self.0.notify("fail"),
             Status::Recovered([]) => self.0.notify("recovered"),
             Status::Recovered(processes) => self.list("recovered", processes),
+            Status::Lost(Loss::Failed, processes) => self.list("lost", processes),
             Status::Lost(Loss::LeftOut, processes) => self.list("left_out", processes),
             Status::Lost(Loss::Recovered, processes) => self.list("outlived", processes),
+            Status::IgnoredRequest => self.0.notify("ignored"),
             Status::Ending(status) => self.0.notify(&format!("ending status={status}")),
             Status::Abort(code) => crate::Bootstrap::abort(&mut self.0, code),
             Status::Finalize => self.0.notify("finalize"),

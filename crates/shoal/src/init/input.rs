@@ -15,11 +15,22 @@ use shoal_pmi::Bootstrap;
 use super::StartupError;
 
 const INPUT_KEY: &str = "shoal-input";
+/// `shoal run` sets this for rank 0 if it may have given that an input.
+pub const GIVEN_VARIABLE: &str = "PMI_SHOAL_HAS_INPUT";
+/// A second descriptor of the stand-in that `shoal run` gave to a spare. A wrapper may put a filter between that and the program.
+pub const STAND_IN_VARIABLE: &str = "PMI_SHOAL_MISSING_INPUT";
 const NOTHING: &str = "/dev/null";
 
 /// What a process has on its standard input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Input {
+pub struct Input {
+    state: State,
+    /// Whether its wrapper may have had the job's input, whatever it has made of that.
+    was_given: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum State {
     /// It has never had anything.
     Empty,
     /// A pipe that has ended. The program may have read something there already.
@@ -28,8 +39,8 @@ pub enum Input {
     Open,
 }
 
-impl Input {
-    pub(super) fn own() -> Self {
+impl State {
+    fn own() -> Self {
         if is_nothing() || fs::metadata(OWN_INPUT).is_ok_and(|it| it.is_file() && it.len() == 0) {
             return Self::Empty;
         }
@@ -37,16 +48,27 @@ impl Input {
         let _ = poll(&mut input, Some(&Timespec::default()));
         if input[0].revents() == PollFlags::HUP { Self::Drained } else { Self::Open }
     }
+}
+
+impl Input {
+    pub(super) fn own() -> Self {
+        Self { state: State::own(), was_given: env::var_os(GIVEN_VARIABLE).is_some() }
+    }
+
+    fn name(self) -> String {
+        format!("{:?}-{}", self.state, self.was_given)
+    }
 
     pub(super) fn publish(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
-        pmi.put(INPUT_KEY, &format!("{:?}", Self::own()))
+        pmi.put(INPUT_KEY, &Self::own().name())
     }
 
     /// What rank 0 has published.
     pub(crate) fn of_rank_0(pmi: &mut dyn Bootstrap) -> Result<Self, StartupError> {
         let name = pmi.get(0, INPUT_KEY)?;
-        let mut all = [Self::Empty, Self::Drained, Self::Open].into_iter();
-        all.find(|it| format!("{it:?}") == name).ok_or(StartupError::Damaged)
+        let states = [State::Empty, State::Drained, State::Open].into_iter();
+        let mut all = states.flat_map(|state| [false, true].map(|was_given| Self { state, was_given }));
+        all.find(|it| it.name() == name).ok_or(StartupError::Damaged)
     }
 }
 
@@ -71,14 +93,19 @@ pub(crate) fn unwatch() -> io::Result<()> {
 
 /// Settles the input of a spare, in a job whose rank 0 had `first`. One that has an input of its own keeps that.
 pub(crate) fn settle_for_spare(first: Input, pmi: &dyn Bootstrap) -> io::Result<()> {
-    if first != Input::Empty && missing_input::has_been_read() {
+    if let Some(descriptor) = env::var(STAND_IN_VARIABLE).ok().and_then(|it| it.parse().ok())
+        && first.was_given
+    {
+        missing_input::watch_given(descriptor)?;
+    }
+    if first.state != State::Empty && missing_input::has_been_read() {
         return Ok(());
     }
-    if is_nothing() || Input::own() == Input::Drained || is_hydras_dummy(pmi) {
+    if is_nothing() || State::own() == State::Drained || is_hydras_dummy(pmi) {
         replace(missing_input::create()?)?;
     }
     missing_input::watch();
-    if first == Input::Open { Ok(()) } else { unwatch() }
+    if first.state == State::Open { Ok(()) } else { unwatch() }
 }
 
 /// Hydra's proxy gives all ranks but the first a pipe that it neither writes nor closes.

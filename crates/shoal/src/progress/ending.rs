@@ -102,6 +102,10 @@ pub(crate) fn tell_of_start(pmi: &mut dyn Bootstrap) {
     }
 }
 
+pub(crate) fn tell_of_end_of_startup() {
+    tell(Status::Started);
+}
+
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
@@ -171,7 +175,19 @@ pub fn exit_at_once(status: i32) -> ! {
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
     tell_of_ending(128 + signal as u8);
-    if is_request { await_slower_ranks() } else { name_line("crashed") }
+    if is_request {
+        await_slower_ranks();
+    } else {
+        tell_of_crash(128 + signal as u8);
+        name_line("crashed");
+    }
+}
+
+/// The others may abort before this rank's wrapper has ended, and the job is to have the status of the first cause.
+fn tell_of_crash(status: u8) {
+    if status != 0 && !HAS_FINALIZED.load(Relaxed) {
+        tell(Status::Ending(status));
+    }
 }
 
 /// Has `namer` say where the program has crashed or exited. It is given the verb, in a process that is about to end.
@@ -266,11 +282,18 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
 pub(super) fn report_losses(engine: &super::RealEngine) {
     // From then on the channel must be free for the outcome.
     if !IS_FINALIZING.load(Relaxed) {
-        let (failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
+        let (mut failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
         recovered.retain(|process| failed.contains(process));
         tell(Status::Lost(Loss::Recovered, &recovered));
+        failed.sort_unstable();
+        tell(Status::Lost(Loss::Failed, &failed));
         tell(Status::Lost(Loss::LeftOut, &engine.left_out()));
     }
+}
+
+/// For an idle spare, which the launcher is to end if the working ranks obey that request after all.
+pub(crate) fn report_ignored_request() {
+    tell(Status::IgnoredRequest);
 }
 
 /// Comes before an abort, which is not to get the status of a crash that the job has recovered from.
@@ -408,6 +431,7 @@ fn exit_unfinalized(member: &Member, status: u8) {
     if let Some(Standing { membership: Membership::LeftOut, is_evicted }) = standing {
         return take_leave(member.take_pmi(), is_evicted);
     }
+    tell_of_crash(status);
     name_line("exited");
     if member.launcher == Launcher::Shoal {
         return;

@@ -22,7 +22,14 @@ pub(crate) fn stand_by(
 ) -> Option<CommId> {
     let wait = || outliving_user_signals(|| runtime.wait_for_world());
     let (Some(key), runtime) = (key, runtime.clone()) else { return wait() };
-    with_appeals(move |signal| do_workers_outlive(signal, &runtime, &directory, &key), wait)
+    let is_spared = move |signal| {
+        let is_spared = do_workers_outlive(signal, &runtime, &directory, &key);
+        if is_spared {
+            crate::progress::ending::report_ignored_request();
+        }
+        is_spared
+    };
+    with_appeals(is_spared, wait)
 }
 
 fn do_workers_outlive(signal: i32, runtime: &Runtime, directory: &Directory, key: &Secret) -> bool {

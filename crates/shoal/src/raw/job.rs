@@ -82,6 +82,7 @@ impl Job {
             });
             calibrated.transpose().map_err(Error::startup)?;
         }
+        ending::tell_of_end_of_startup();
         if is_replacement {
             let settled = runtime.with_launcher(|pmi| {
                 let first = first_input.map_or_else(|| Input::of_rank_0(pmi), Ok)?;

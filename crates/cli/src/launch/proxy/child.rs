@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process};
+use shoal::init::input::{GIVEN_VARIABLE, STAND_IN_VARIABLE};
+use shoal_os::missing_input;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::StatusChannel;
 
@@ -22,7 +24,7 @@ use super::lines::Lines;
 use super::logs::Log;
 use super::session::Session;
 use crate::launch::Program;
-use crate::launch::family::Process;
+use crate::launch::family::{self, Process};
 use crate::launch::limits::{TICK, WRAPPED_POLL};
 use crate::launch::wire::{Assignment, Ending, Report, Stream};
 
@@ -39,6 +41,8 @@ pub struct ChildRank {
     pub wrapped: Option<Process>,
     /// How the proxy's own child has ended, until that is reported.
     pub ending: Option<Ending>,
+    /// Whether that child has called `MPI_Init` itself.
+    is_child_the_program: bool,
     pub is_child_stopped: bool,
     pub is_reported_stopped: bool,
     pub session: Session,
@@ -65,14 +69,20 @@ impl ChildRank {
         // Only this thread starts processes, so no other child can inherit this before it is closed again.
         fcntl_setfd(&their_pmi, FdFlags::empty())?;
 
-        let input = if assignment.may_have_input && (is_respawned || rank >= assignment.first_spare) {
-            shoal_os::missing_input::create()?.into()
+        let is_spare = is_respawned || rank >= assignment.first_spare;
+        let stand_in = (assignment.may_have_input && is_spare).then(missing_input::create).transpose()?;
+        let mut command = assignment.programs[number].command();
+        command.env_remove(GIVEN_VARIABLE).env_remove(STAND_IN_VARIABLE);
+        let input = if let Some(stand_in) = &stand_in {
+            fcntl_setfd(stand_in, FdFlags::empty())?;
+            command.env(STAND_IN_VARIABLE, stand_in.as_raw_fd().to_string());
+            stand_in.try_clone()?.into()
         } else if rank == 0 {
+            command.envs(assignment.may_have_input.then_some((GIVEN_VARIABLE, "1")));
             Stdio::inherit()
         } else {
             Stdio::null()
         };
-        let mut command = assignment.programs[number].command();
         command
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
@@ -100,6 +110,7 @@ impl ChildRank {
             group: group.unwrap_or(pid),
             wrapped: None,
             ending: None,
+            is_child_the_program: false,
             is_child_stopped: false,
             is_reported_stopped: false,
             session,
@@ -123,9 +134,16 @@ impl ChildRank {
     }
 
     pub fn kill_program(&self) {
+        // An inner wrapper or a filter may have been stopped with the program, and would never end.
+        let helpers = self.pid.filter(|_| self.is_reported_stopped).map(family::descendants_of);
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
-        if let Some(pid) = wrapped.or(self.pid.filter(|_| self.session.wrapped().is_none())) {
+        for pid in
+            self.pid.filter(|_| self.is_child_stopped || self.is_child_the_program).into_iter().chain(wrapped)
+        {
             let _ = kill_process(pid, Signal::KILL);
+        }
+        for helper in helpers.iter().flatten().filter_map(Process::again).filter(|it| it.is_stopped) {
+            let _ = kill_process(helper.pid, Signal::CONT);
         }
     }
 
@@ -133,7 +151,8 @@ impl ChildRank {
     pub fn note_holder(&mut self, pid: Pid) {
         // A rank whose end has been reported cannot come back.
         let is_there = self.pid.is_some() || self.ending.is_some();
-        self.wrapped = (is_there && self.pid != Some(pid)).then(|| Process::find(pid)).flatten();
+        self.is_child_the_program = self.pid == Some(pid);
+        self.wrapped = (is_there && !self.is_child_the_program).then(|| Process::find(pid)).flatten();
     }
 
     pub fn find_logs(&mut self) {

@@ -3,6 +3,7 @@
 mod child;
 pub mod lines;
 mod logs;
+mod retries;
 mod sentinel;
 pub mod session;
 mod standby;
@@ -77,6 +78,7 @@ struct Proxy {
     is_suspended: bool,
     /// The last [`Report::Suspension`].
     has_reported_suspension: bool,
+    has_killed_stopped: bool,
     /// The processes that were reading a pipe when a signal came.
     filters: HashSet<Pid>,
     next_search: Instant,
@@ -151,6 +153,7 @@ impl Proxy {
             next_poll: None,
             is_suspended: false,
             has_reported_suspension: false,
+            has_killed_stopped: false,
             filters: HashSet::new(),
             next_search: Instant::now(),
             lingering: None,
@@ -255,17 +258,17 @@ impl Proxy {
                     self.child_ranks[child].session.give_receipt(is_whole);
                 }
             }
-            Order::KillPrograms => self.child_ranks.iter().for_each(ChildRank::kill_program),
-            Order::KillStopped(rank) => match &self.child_ranks[self.index_of(rank)] {
-                child if child.is_child_stopped => child.signal(Signal::KILL),
-                child => child.kill_program(),
-            },
+            Order::KillProgram(rank) => {
+                let child = &self.child_ranks[self.index_of(rank)];
+                self.has_killed_stopped |= child.is_reported_stopped;
+                child.kill_program();
+            }
             Order::StopAnnouncing => self.standby.give_up(),
             Order::Finish(pace) => {
                 let has_ranks =
                     self.child_ranks.iter().any(|child| child.pid.is_some() || child.wrapped.is_some());
                 self.kill_all();
-                if has_ranks {
+                if has_ranks || self.has_killed_stopped {
                     // Their filters may have been stopped with them.
                     self.signal_nodes(None, Signal::CONT, family::descendants);
                 }
@@ -524,6 +527,12 @@ impl Proxy {
                 Request::Flush => {
                     self.forward_pending(child);
                     self.ask_for_receipt(Some(child));
+                }
+                Request::KeepsRetrying => {
+                    self.report(Report::Warning(format!(
+                        "the wrapper of rank {rank} keeps starting a program that cannot join again; killing it"
+                    )));
+                    self.child_ranks[child].signal(Signal::KILL);
                 }
                 Request::Barrier => self.enter_barrier(child),
                 Request::Note(statement) => {

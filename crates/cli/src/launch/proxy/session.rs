@@ -10,6 +10,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg,
 use rustix::process::Pid;
 use shoal_pmi::pmi1::{Action, Loss, Server};
 
+use super::retries::Retries;
 use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
 use crate::launch::relics::Relic;
@@ -22,6 +23,7 @@ pub struct Session {
     /// Whether a process holds this rank's place, or held it and never finalized. A script may run several
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
+    retries: Retries,
     has_finalized: bool,
     /// The process that was started for the rank.
     outermost: Option<Pid>,
@@ -39,6 +41,8 @@ pub struct Session {
 pub enum Request {
     /// This process has taken the rank's place.
     Init(Pid),
+    /// Its wrapper has been [refused](Retries) for too long.
+    KeepsRetrying,
     Barrier,
     /// It waits for [`Session::give_receipt`].
     Flush,
@@ -55,6 +59,7 @@ impl Session {
             socket: Some(socket),
             unread: Vec::new(),
             is_taken: false,
+            retries: Retries::default(),
             has_finalized: false,
             outermost: None,
             wrapped: None,
@@ -126,12 +131,13 @@ impl Session {
             match action {
                 Action::Reply(line) => self.reply(&line),
                 Action::Init if self.is_taken => {
+                    requests.extend(self.retries.note_refusal(sender).then_some(Request::KeepsRetrying));
                     self.reply(&Server::refusal(
                         "this rank was started before, and cannot join its job again",
                     ));
                 }
                 Action::Init => {
-                    self.is_taken = true;
+                    (self.is_taken, self.retries) = (true, Retries::of(sender));
                     self.reply(Server::WELCOME);
                     requests.extend(sender.map(Request::Init));
                 }
@@ -161,17 +167,23 @@ impl Session {
                     requests.push(Request::Note(Statement::Joined(process)));
                 }
                 Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
+                Action::Lost(Loss::Failed, processes) => {
+                    requests.push(Request::Note(Statement::Failed(processes)))
+                }
                 Action::Lost(Loss::LeftOut, processes) => {
                     requests.push(Request::Note(Statement::LeftOut(processes)))
                 }
                 Action::Lost(Loss::Recovered, processes) => {
                     requests.push(Request::Note(Statement::Recovered(processes)))
                 }
+                Action::IgnoredRequest => requests.push(Request::Note(Statement::IgnoredRequest)),
+                Action::Started => requests.push(Request::Note(Statement::Started)),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),
                 Action::Ending(status) => {
                     if let Some(wrapped) = &mut self.wrapped {
                         wrapped.last_word = wrapped.last_word.max(Some(status));
+                        requests.extend(self.is_taken.then_some(Request::Note(Statement::Crashing(status))));
                     }
                 }
                 Action::Abort(code) => {

@@ -188,14 +188,21 @@ impl Step {
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
-            Record::Said(Statement::Joined(process)) => self.roster.note_joining(rank, process),
+            Record::WrapperRunsOn => self.roster.wait_for_wrapper(),
+            Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Crashing(status)) => {
+                if let Some(process) = ledger.process(rank) {
+                    ledger.note_crash(process, status);
+                }
+            }
+            Record::Said(Statement::Started) => self.roster.note_joining(rank),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
             Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
-            Record::Said(Statement::LeftOut(_)) => {}
+            Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_plan::Rank;
 
-use crate::launch::ledger::{Ledger, Process};
+use crate::launch::ledger::Ledger;
 use crate::launch::limits::{STRANDED, TASK_BEAT};
 use crate::launch::wire::Ending;
 
@@ -17,7 +17,7 @@ pub struct Roster {
     heard: BTreeMap<Rank, Duration>,
     withdrawn: BTreeSet<Rank>,
     failed_finalizes: usize,
-    /// How many programs each task has begun to start, and how many have joined their job. A script may run several in turn.
+    /// How many programs each task has begun to start, and how many have finished start-up. A script may run several in turn.
     starts: BTreeMap<Rank, usize>,
     joins: BTreeMap<Rank, usize>,
     /// Of the tasks that have ended, the first with the fewest joins.
@@ -54,13 +54,17 @@ impl Roster {
         self.heard.entry(rank).and_modify(|time| *time = self.clock);
     }
 
+    /// A job that has finished without a rank still has a use for that rank's wrapper.
+    pub fn wait_for_wrapper(&mut self) {
+        self.deserted.take_if(|_| self.ledger.has_finished());
+    }
+
     pub fn note_start(&mut self, rank: Rank) {
         *self.starts.entry(rank).or_default() += 1;
     }
 
-    pub fn note_joining(&mut self, rank: Rank, process: Process) {
+    pub fn note_joining(&mut self, rank: Rank) {
         *self.joins.entry(rank).or_default() += 1;
-        self.ledger.note_joining(rank, process);
     }
 
     /// A task that has ended, and that others wait for in start-up.
@@ -138,7 +142,7 @@ mod tests {
     fn a_task_that_has_ended_without_a_word_is_missed_only_in_start_up() {
         let mut roster = Roster::new(2, false, true);
         roster.note_start(0);
-        roster.note_joining(0, 0);
+        roster.note_joining(0);
         roster.end(1, Ending::Exited(0), false);
         assert_eq!(roster.absentee(), None);
         roster.note_start(0);

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
+use rustix::io::{Errno, FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
+use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, test_kill_process, wait};
 use shoal_os::process::with_signals_blocked;
 use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
@@ -67,6 +67,9 @@ fn attend(mut command: Command) -> io::Result<Ending> {
             if ![child].into_iter().chain(session.wrapped()).filter_map(Process::find).any(|it| it.is_stopped)
             {
                 Record::Runs.send();
+                if session.wrapped().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
+                    Record::WrapperRunsOn.send();
+                }
             }
         }
         // Looked at first, so that all that the rank has said is read before its end is reported.
@@ -83,7 +86,7 @@ fn attend(mut command: Command) -> io::Result<Ending> {
                 Request::Barrier => Record::Starts.send(),
                 // Slurm has no way back from the launcher to a task.
                 Request::Flush => session.give_receipt(true),
-                Request::Init(_) | Request::Unknown(_) => {}
+                Request::Init(_) | Request::KeepsRetrying | Request::Unknown(_) => {}
             }
         }
         if let Some(ending) = ending {

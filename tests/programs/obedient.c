@@ -7,9 +7,10 @@
 #include <unistd.h>
 
 static volatile sig_atomic_t must_end;
-static void note(int signal) { must_end = 1; }
+static void note(int signal) { must_end = signal; }
 
 static int model(void *unused) {
+    (void)unused;
     int rank, step = 0;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);

@@ -1,22 +1,23 @@
-/* Rank 1 crashes, and its first replacement raises the signal FAULT. */
+/* Rank 1 crashes, and its first replacement raises the signal FAULT. They leave marks in the working directory. All ignore SIGTERM. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdlib.h>
 
-static int model(void *unused) {
+static int pass(void *fault) {
     int rank;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1 && open("first", O_CREAT | O_EXCL, 0600) >= 0)
         raise(SIGKILL);
     if (rank == 1 && open("second", O_CREAT | O_EXCL, 0600) >= 0)
-        raise(atoi(getenv("FAULT")));
+        raise(atoi(fault));
     return MPI_Barrier(MPI_COMM_WORLD);
 }
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
-    MPIX_Run_resilient(model, NULL);
+    signal(SIGTERM, SIG_IGN);
+    MPIX_Run_resilient(pass, getenv("FAULT"));
     return MPI_Finalize();
 }

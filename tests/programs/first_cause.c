@@ -1,0 +1,17 @@
+/* Rank 1 raises the signal that the argument names, or exits with its negative. Errors are fatal. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdlib.h>
+
+int main(int argc, char **argv) {
+    int rank, ending = atoi(argv[1]);
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1 && ending < 0)
+        exit(-ending);
+    if (rank == 1)
+        raise(ending);
+    MPI_Barrier(MPI_COMM_WORLD);
+    return MPI_Finalize();
+}
