@@ -2,12 +2,12 @@
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
-**How it showed.** `scp -r` makes the link `bin/mpiexec` a copy. In an allocation of several nodes every task then failed.
+**How it showed.** After `scp -r`, `mpiexec` is a file and not a link. Each task then acted as a launcher, and failed.
 
-**Cause.** The launcher has Slurm run its own executable with the word `task`. Under the name `mpiexec`, that took the word for a program.
+**Cause.** The program looked at its own name before the word that makes it a task.
 
-**Fix.** Such a copy uses the word `--shoal-task`.
+**Fix.** That word is looked at first, and is now `--shoal-task`, which is no program's name.
 
-**Test.** `a_copy_of_mpiexec_starts_a_job` in [slurm.rs](../../tests/suite/slurm.rs). It was seen to fail without the fix.
+**Test.** `a_copy_of_mpiexec_starts_its_tasks` in [slurm.rs](../../tests/suite/slurm.rs).
 
 **Cost.** None.

@@ -181,6 +181,39 @@ fn batch(options: &str, lines: &str) -> shoal_tests::Run {
 }
 
 #[test]
+fn a_rank_that_fails_late_in_start_up_ends_the_job() {
+    let job = format!("mpiexec {}", Program::test("last_words").path().display());
+    let run = batch(
+        "--nodes=3",
+        &format!(
+            "export SHOAL_JOIN_DIR=$(mktemp -d)\n{job} && timeout 120 {job}\necho ended $?\nrm -r $SHOAL_JOIN_DIR"
+        ),
+    );
+    assert!(run.stdout.contains("result") && run.stderr.contains("others wait for it in start-up"), "{run}");
+    assert!(!["0", "124"].contains(&run.value("ended")), "{run}");
+}
+
+#[test]
+fn a_copy_of_mpiexec_starts_its_tasks() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "bin=$(mktemp -d)\ncp build/prefix/bin/mpiexec $bin\n$bin/mpiexec {program}\necho $?\nrm -r $bin"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert_eq!(run.stdout, "result\nresult\n0\n", "{run}");
+}
+
+#[test]
+fn status_finds_a_job_by_the_id_of_its_mpiexec() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert!(run.stdout.starts_with("Job "), "{run}");
+}
+
+#[test]
 fn a_task_that_is_lost_with_its_node_fails_the_job() {
     let run = case("nodes 0").run_under_slurm(&format!("{SBATCH} tests/slurm/lose-node.sh"));
     assert!(run.status.code() == Some(1) && run.stderr.contains("never seen to end"), "{run}");
@@ -326,25 +359,4 @@ fn a_missing_working_directory_is_named() {
     let run = case("nodes 0")
         .run_under_slurm("salloc --quiet --nodes=2 build/prefix/bin/mpiexec -wdir /nonexistent");
     assert!(!run.status.success() && run.stderr.contains("-wdir /nonexistent: No such file"), "{run}");
-}
-
-#[test]
-fn a_copy_of_mpiexec_starts_a_job() {
-    let folder = tempfile::TempDir::new().unwrap();
-    let copy = folder.path().join("mpiexec");
-    crate::output(
-        std::process::Command::new("cp").arg(shoal_tests::built("prefix/bin/shoal", "make")).arg(&copy),
-    );
-    let run =
-        case("nodes 0").run_under_slurm(&format!("salloc --nodes=3 --ntasks-per-node=4 {}", copy.display()));
-    assert_eq!(run.assert_passed(), 12);
-}
-
-#[test]
-fn a_rank_that_fails_late_in_start_up_ends_the_job() {
-    let folder = tempfile::TempDir::new().unwrap();
-    let job = case("nodes 0").env("SHOAL_JOIN_DIR", folder.path().to_str().unwrap());
-    assert_eq!(job.run_under_slurm(SBATCH).assert_passed(), 12);
-    let run = job.env("SHOAL_STARTUP_DEADLINE", "60s").run_under_slurm(SBATCH);
-    assert!(!run.status.success() && run.stderr.contains("while others wait for it in start-up"), "{run}");
 }

@@ -521,6 +521,7 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
+            Statement::Started => {}
             Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)
@@ -530,7 +531,7 @@ impl<'job> Supervisor<'job> {
                     self.note_crash(rank, status);
                 }
             }
-            Statement::Started | Statement::Crashing(_) => {}
+            Statement::Crashing(_) => {}
             Statement::Withdrew => self.rank_table.withdraw(rank),
             Statement::Finished(mut excused) => {
                 // Without numbers, a job that nodes can join names nobody, and means all that have not finalized.

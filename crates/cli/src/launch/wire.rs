@@ -113,8 +113,6 @@ pub enum Report {
 pub enum Statement {
     /// It has this number in the job.
     Joined(Process),
-    /// Nobody waits for it in start-up any more.
-    Started,
     /// It is ending with this status before `MPI_Finalize`, and has a wrapper.
     Crashing(u8),
     /// As an idle spare, it has ignored a request to end.
@@ -132,6 +130,8 @@ pub enum Statement {
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
     Bequeathed(Relic),
+    /// Its start-up is over.
+    Started,
     Aborted {
         code: i32,
         /// Given only by the rank that has begun the abort, and only if it was sure to be a member.

@@ -17,10 +17,10 @@ use crate::limits::{LISTED_BYTES, REQUEST_RUNS};
 pub enum Status<'a> {
     /// It has begun start-up, and so waits for every other rank. Only for a launcher that does not serve PMI itself.
     Starting,
+    /// It waits for no other rank's start-up any more.
+    Started,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
-    /// It has passed the last barrier of start-up.
-    Started,
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
     Finished(&'a [usize]),
     /// `MPI_Finalize` has failed.

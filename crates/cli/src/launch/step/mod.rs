@@ -84,7 +84,7 @@ struct Step {
     relics: Vec<Relic>,
 }
 
-/// Runs `srun`, whose command is to start `shoal task` for each rank, and returns the job's exit status.
+/// Runs `srun`, whose command is to start `shoal --shoal-task` for each rank, and returns the job's exit status.
 pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;
@@ -195,7 +195,7 @@ impl Step {
                     ledger.note_crash(process, status);
                 }
             }
-            Record::Said(Statement::Started) => self.roster.note_joining(rank),
+            Record::Said(Statement::Started) => self.roster.note_end_of_start(rank),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
                 ledger.note_finish(rank);

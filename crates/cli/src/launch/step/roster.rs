@@ -17,7 +17,7 @@ pub struct Roster {
     heard: BTreeMap<Rank, Duration>,
     withdrawn: BTreeSet<Rank>,
     failed_finalizes: usize,
-    /// How many programs each task has begun to start, and how many have finished start-up. A script may run several in turn.
+    /// How many programs each task has begun to start, and how many have finished that. A script may run several in turn.
     starts: BTreeMap<Rank, usize>,
     joins: BTreeMap<Rank, usize>,
     /// Of the tasks that have ended, the first with the fewest joins.
@@ -63,7 +63,7 @@ impl Roster {
         *self.starts.entry(rank).or_default() += 1;
     }
 
-    pub fn note_joining(&mut self, rank: Rank) {
+    pub fn note_end_of_start(&mut self, rank: Rank) {
         *self.joins.entry(rank).or_default() += 1;
     }
 
@@ -142,7 +142,7 @@ mod tests {
     fn a_task_that_has_ended_without_a_word_is_missed_only_in_start_up() {
         let mut roster = Roster::new(2, false, true);
         roster.note_start(0);
-        roster.note_joining(0);
+        roster.note_end_of_start(0);
         roster.end(1, Ending::Exited(0), false);
         assert_eq!(roster.absentee(), None);
         roster.note_start(0);
