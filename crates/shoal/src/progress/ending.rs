@@ -177,7 +177,19 @@ pub fn exit_at_once(status: i32) -> ! {
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
     tell_of_ending(128 + signal as u8);
-    if is_request { await_slower_ranks() } else { name_line("crashed") }
+    if is_request {
+        await_slower_ranks();
+    } else {
+        tell_of_crash(128 + signal as u8);
+        name_line("crashed");
+    }
+}
+
+/// The others may abort before this rank's wrapper has ended, and the job is to have the status of the first cause.
+fn tell_of_crash(status: u8) {
+    if status != 0 && !HAS_FINALIZED.load(Relaxed) {
+        tell(Status::Ending(status));
+    }
 }
 
 /// Has `namer` say where the program has crashed or exited. It is given the verb, in a process that is about to end.
@@ -272,11 +284,18 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
 pub(super) fn report_losses(engine: &super::RealEngine) {
     // From then on the channel must be free for the outcome.
     if !IS_FINALIZING.load(Relaxed) {
-        let (failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
+        let (mut failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
         recovered.retain(|process| failed.contains(process));
         tell(Status::Lost(Loss::Recovered, &recovered));
+        failed.sort_unstable();
+        tell(Status::Lost(Loss::Failed, &failed));
         tell(Status::Lost(Loss::LeftOut, &engine.left_out()));
     }
+}
+
+/// For an idle spare, which the launcher is to end if the working ranks obey that request after all.
+pub(crate) fn report_ignored_request() {
+    tell(Status::IgnoredRequest);
 }
 
 /// Comes before an abort, which is not to get the status of a crash that the job has recovered from.
@@ -414,6 +433,7 @@ fn exit_unfinalized(member: &Member, status: u8) {
     if let Some(Standing { membership: Membership::LeftOut, is_evicted }) = standing {
         return take_leave(member.take_pmi(), is_evicted);
     }
+    tell_of_crash(status);
     name_line("exited");
     if member.launcher == Launcher::Shoal {
         return;

@@ -22,7 +22,13 @@ pub(crate) fn stand_by(
 ) -> Option<CommId> {
     let wait = || runtime.wait_for_world();
     let Some(key) = key else { return outliving_user_signals(wait).flatten() };
-    let is_spared = |signal| do_workers_outlive(signal, runtime, &directory, &key);
+    let is_spared = |signal| {
+        let is_spared = do_workers_outlive(signal, runtime, &directory, &key);
+        if is_spared {
+            crate::progress::ending::report_ignored_request();
+        }
+        is_spared
+    };
     let wake = runtime.lock.enter().alarm.ringer();
     outliving_user_signals(|| with_appeals(wake, is_spared, wait))
 }

@@ -197,7 +197,13 @@ impl Step {
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
+            Record::WrapperRunsOn => self.roster.wait_for_wrapper(),
             Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Crashing(status)) => {
+                if let Some(process) = ledger.process(rank) {
+                    ledger.note_crash(process, status);
+                }
+            }
             Record::Said(Statement::Started) => self.roster.note_end_of_start(rank),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
@@ -207,7 +213,7 @@ impl Step {
             Record::Said(Statement::Bequeathed(relic)) => {
                 self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
             }
-            Record::Said(Statement::LeftOut(_)) => {}
+            Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {

@@ -54,6 +54,11 @@ impl Roster {
         self.heard.entry(rank).and_modify(|time| *time = self.clock);
     }
 
+    /// A job that has finished without a rank still has a use for that rank's wrapper.
+    pub fn wait_for_wrapper(&mut self) {
+        self.deserted.take_if(|_| self.ledger.has_finished());
+    }
+
     pub fn note_start(&mut self, rank: Rank) {
         *self.starts.entry(rank).or_default() += 1;
     }
