@@ -381,6 +381,27 @@ fn the_checkpoint_stays_if_the_result_is_lost_behind_srun() {
     ));
 }
 
+#[test]
+fn a_copy_beside_a_checkpoint_is_never_removed() {
+    let site = Site::stopped("", "plain");
+    site.shell("for each in saved/run-*/1-4-*; do cp -a $each $each.bak; done");
+    assert_finished(&site.run("SHOAL_RESUME=on", "plain"));
+    assert_eq!(site.run("", "plain").value("from"), "0");
+    site.shell("for each in saved/run-*/*.bak; do mv $each ${each%.bak}; done");
+    assert_eq!(site.run("SHOAL_RESUME=on", "plain").value("from"), "2");
+}
+
+#[test]
+fn the_newest_checkpoint_of_a_chain_is_resumed_though_a_backup_brings_back_its_first() {
+    let site = Site::stopped("", "plain");
+    site.shell("cp -a saved backup");
+    for stop in [4, 6] {
+        assert_failed(&site.run(&format!("SHOAL_RESUME=on STOP={stop}"), "plain"), "MPI_Abort");
+    }
+    site.shell("cp -a backup/. saved");
+    site.assert_resumes("plain", "6");
+}
+
 fn job_of_last_words(wrapper: &str) -> String {
     let (program, shoal) = (Program::test("last_words"), built("prefix/bin/shoal", "make"));
     format!(
@@ -404,6 +425,24 @@ fn a_job_that_fails_after_finalizing_can_be_resumed() {
             "SHOAL_RESUME=on {job} 2> errors && [ $(grep -cx resumed errors) = 2 ] && rmdir 'sa ved'"
         ));
     }
+}
+
+#[test]
+fn a_job_that_finalizes_when_asked_to_end_can_be_resumed() {
+    let (site, job) = (Site::new(), job_of_last_words(""));
+    site.shell(&format!("exec env LAUNCHER=$$ {job}"));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && rmdir 'sa ved'"));
+}
+
+#[test]
+fn a_commit_refuses_an_array_that_move_alloc_has_freed() {
+    let run = |name, flags| {
+        let program = Program::fortran(name, &format!("-cpp {flags} tests/programs/grow.f90"));
+        Site::new().job("", &program, "crash").layout("3x1").options("--spares 1").run()
+    };
+    assert_failed(&run("grow", "-UIN_PLACE"), "the protected array `level` has been freed");
+    let in_place = run("grow_in_place", "-DIN_PLACE");
+    assert!(in_place.status.success() && in_place.stderr.contains("going on from"), "{in_place}");
 }
 
 #[test]

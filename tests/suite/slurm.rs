@@ -181,6 +181,62 @@ fn batch(options: &str, lines: &str) -> shoal_tests::Run {
 }
 
 #[test]
+fn a_rank_that_fails_late_in_start_up_ends_the_job() {
+    let job = format!("mpiexec {}", Program::test("last_words").path().display());
+    let run = batch(
+        "--nodes=3",
+        &format!(
+            "export SHOAL_JOIN_DIR=$(mktemp -d)\n{job} && timeout 120 {job}\necho ended $?\nrm -r $SHOAL_JOIN_DIR"
+        ),
+    );
+    assert!(run.stdout.contains("result") && run.stderr.contains("others wait for it in start-up"), "{run}");
+    assert!(!["0", "124"].contains(&run.value("ended")), "{run}");
+}
+
+#[test]
+fn what_a_lost_rank_has_left_running_may_last_as_long_as_the_job() {
+    let helper =
+        "[ $SLURM_PROCID != 1 ] || { (while kill -0 $$; do sleep 0.1; done; sleep 18; echo packed) & }";
+    let run = batch(
+        "--nodes=3 --ntasks-per-node=4",
+        &format!("mpiexec sh -c '{helper}; exec $0 killed_rank 1' $1"),
+    );
+    assert!(run.status.success() && run.stdout.contains("packed"), "{run}");
+}
+
+#[test]
+fn the_batch_script_names_a_launcher_that_is_too_old_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let script =
+        "echo 'echo unrecognized subcommand' > shoal && chmod +x shoal && PATH=$PWD:$PATH sh $0 true";
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script]).arg(shoal_tests::repository().join("examples/slurm/job.sbatch"));
+    let output = shell.current_dir(&folder).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("link the program"), "{output:?}");
+    assert_eq!(output.status.code(), Some(127));
+}
+
+#[test]
+fn a_copy_of_mpiexec_starts_its_tasks() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "bin=$(mktemp -d)\ncp build/prefix/bin/mpiexec $bin\n$bin/mpiexec {program}\necho $?\nrm -r $bin"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert_eq!(run.stdout, "result\nresult\n0\n", "{run}");
+}
+
+#[test]
+fn status_finds_a_job_by_the_id_of_its_mpiexec() {
+    let program = Program::test("last_words").path().display().to_string();
+    let lines = format!(
+        "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
+    );
+    let run = batch("--nodes=2", &lines);
+    assert!(run.stdout.contains("last_words, 2 ranks on 2 nodes"), "{run}");
+}
+
+#[test]
 fn a_task_that_is_lost_with_its_node_fails_the_job() {
     let run = case("nodes 0").run_under_slurm(&format!("{SBATCH} tests/slurm/lose-node.sh"));
     assert!(run.status.code() == Some(1) && run.stderr.contains("never seen to end"), "{run}");

@@ -82,6 +82,7 @@ impl Job {
             });
             calibrated.transpose().map_err(Error::startup)?;
         }
+        ending::tell_of_end_of_start();
         if is_replacement {
             let settled = runtime.with_launcher(|pmi| {
                 let first = first_input.map_or_else(|| Input::of_rank_0(pmi), Ok)?;
@@ -101,8 +102,11 @@ impl Job {
             engine.fabric().tidy();
         });
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
-        let world =
-            if is_replacement { stand_by(&runtime, directory, key) } else { runtime.wait_for_world() };
+        let world = if is_replacement {
+            stand_by(&runtime, directory, key)
+        } else {
+            runtime.wait_for_world().flatten()
+        };
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
             runtime.profiler.get_or_init(|| profiler);
         }
