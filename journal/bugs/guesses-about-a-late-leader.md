@@ -37,3 +37,4 @@ fit both calls into that history's 16 s, and mend nothing. Neither was done.
 
 **Traced again.** That history failed in 3 runs of 10, by 10.6 or 10.7 s, and two were traced (measured). Each time the first call failed after 5.4 s. The four other members of the healthy group then entered a second,
 while their leader was in a collective with the rank that computes, and that collective succeeded. So they waited for a live leader that had yet to name the other group. That is the case `own_leader`, which has no fix.
+Six more runs failed three times, each in just that way: the leader entered the second call 15.7 s after the fault, and its members had their error within 0.1 s of that (measured).
