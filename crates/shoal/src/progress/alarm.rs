@@ -11,10 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
-};
-use shoal_os::descriptor::{Checked, LOST};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create};
+use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
@@ -65,7 +63,11 @@ impl Alarm {
     /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
     pub fn ringer(&self) -> impl Fn() + Send + Sync + use<> {
         let timer = Arc::downgrade(&self.timer);
-        move || drop(timer.upgrade().map(|timer| start(&timer, AT_ONCE)))
+        move || {
+            if let Some(timer) = timer.upgrade() {
+                start(&timer, AT_ONCE);
+            }
+        }
     }
 
     /// The caller is leaving work behind.
@@ -144,15 +146,15 @@ impl Alarm {
     }
 
     fn set(&mut self, now: Instant, delay: Duration) {
-        start(&self.timer, delay).expect(LOST);
+        start(&self.timer, delay);
         self.rings_at = now + delay;
         self.go_stale();
     }
 }
 
-fn start(timer: &Checked, delay: Duration) -> io::Result<Itimerspec> {
+fn start(timer: &Checked, delay: Duration) {
     let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-    Ok(timerfd_settime(timer.get()?, TimerfdTimerFlags::empty(), &once)?)
+    timer.set_timer(TimerfdTimerFlags::empty(), &once);
 }
 
 /// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.
