@@ -194,6 +194,29 @@ fn a_rank_that_fails_late_in_start_up_ends_the_job() {
 }
 
 #[test]
+fn what_a_lost_rank_has_left_running_may_last_as_long_as_the_job() {
+    let helper =
+        "[ $SLURM_PROCID != 1 ] || { (while kill -0 $$; do sleep 0.1; done; sleep 18; echo packed) & }";
+    let run = batch(
+        "--nodes=3 --ntasks-per-node=4",
+        &format!("mpiexec sh -c '{helper}; exec $0 killed_rank 1' $1"),
+    );
+    assert!(run.status.success() && run.stdout.contains("packed"), "{run}");
+}
+
+#[test]
+fn the_batch_script_names_a_launcher_that_is_too_old_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let script =
+        "echo 'echo unrecognized subcommand' > shoal && chmod +x shoal && PATH=$PWD:$PATH sh $0 true";
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script]).arg(shoal_tests::repository().join("examples/slurm/job.sbatch"));
+    let output = shell.current_dir(&folder).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("link the program"), "{output:?}");
+    assert_eq!(output.status.code(), Some(127));
+}
+
+#[test]
 fn a_copy_of_mpiexec_starts_its_tasks() {
     let program = Program::test("last_words").path().display().to_string();
     let lines = format!(
@@ -210,7 +233,7 @@ fn status_finds_a_job_by_the_id_of_its_mpiexec() {
         "log=$(mktemp)\nENDING=never mpiexec {program} > $log &\nuntil grep -q ready $log; do sleep 0.1; done\nshoal status $!\nkill $!\nwait\nrm $log"
     );
     let run = batch("--nodes=2", &lines);
-    assert!(run.stdout.starts_with("Job "), "{run}");
+    assert!(run.stdout.contains("last_words, 2 ranks on 2 nodes"), "{run}");
 }
 
 #[test]

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
@@ -63,11 +65,10 @@ impl Alarm {
     /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
     pub fn ringer(&self) -> impl Fn() + Send + Sync + use<> {
         let timer = Arc::downgrade(&self.timer);
-        move || {
-            if let Some(timer) = timer.upgrade() {
-                start(&timer, AT_ONCE);
-            }
-        }
+        let ring = |timer: Arc<Checked>| {
+            timerfd_settime(timer.get().ok()?, TimerfdTimerFlags::empty(), &once(AT_ONCE)).ok()
+        };
+        move || _ = timer.upgrade().and_then(ring)
     }
 
     /// The caller is leaving work behind.
@@ -146,15 +147,14 @@ impl Alarm {
     }
 
     fn set(&mut self, now: Instant, delay: Duration) {
-        start(&self.timer, delay);
+        self.timer.set_timer(TimerfdTimerFlags::empty(), &once(delay));
         self.rings_at = now + delay;
         self.go_stale();
     }
 }
 
-fn start(timer: &Checked, delay: Duration) {
-    let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-    timer.set_timer(TimerfdTimerFlags::empty(), &once);
+fn once(delay: Duration) -> Itimerspec {
+    Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) }
 }
 
 /// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.
