@@ -47,6 +47,13 @@ Tests of idle links were suspected of making [this case](../tests/known/transpos
 At 8e622f71, 3 jobs of 10 had not finished after 240 s. With those tests, 6 of 14 had not, and one more took the link for broken. So few runs do not tell the two apart.
 Every bad job had gone round 7 to 23 links, and no good one round more than 2. The tests could tell the channels of the queue that they meet, which was not tried.
 
+A second comparison gave each build four cores, at loads of 120 to 350. At 8e622f71, 5 jobs of 12 had not finished. At 1f84aeeb, 5 of 12 had not, and one more took the link for broken. One of those had only one detour.
+
+## A detour on crowded cores
+
+[The case](../tests/known/detour_is_late_on_crowded_cores) had stopped showing its bug. Linux may share a core among sessions, and each rank has its own, so 160 busy processes of one session made a call take only 4.2 s.
+Now each of 40 has a session, and the case showed it in 2 runs of 2. The detour is not the cause: beside 15 such processes a call took 21 to 31 s with the cut, and 24 to 30 s without it. That is [starvation](bugs/starved-transposes.md).
+
 ## Not attempted
 
 These reasons are from reading the code.

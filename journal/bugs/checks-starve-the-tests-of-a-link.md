@@ -15,4 +15,14 @@ A verdict then takes 36 failed trials in place of 10, and one socket makes two a
 **Cost.** While a test finds no socket, the process asks a connection to make way at every beat, and not every 0.8 s.
 
 **Still open.** If a way round was really needed, or packets were lost, one socket still takes about 18 s for the 36 trials.
-`one_socket_finds_in_time_that_the_way_round_is_cut_too` shows that, and is expected to fail. No fix was tried: fewer trials would let chance fail a link that has a way round.
+`one_socket_finds_in_time_that_the_way_round_is_cut_too` shows that, and is expected to fail.
+It is no regression, since 8e622f71 tested no link while the peer computed. Three fixes were simulated, with 16 seeds each. False alarms are in ten minutes on a link with a way round.
+
+| Tried | Verdict after | False alarms with 10% loss | With a latency of 15 ms |
+|---|--:|--:|--:|
+| Nothing | 14 to 16 s | 0 | 0 |
+| A trial whose connect has not opened makes way at once | 9 to 16 s | 0 | 0 |
+| Any trial makes way at once | 7 to 9 s | 4 | 16 |
+| A verdict takes 16 trials | 7 to 9 s | 3 | 0 |
+
+Both that are in time end healthy jobs, which is worse than a late error.

@@ -12,3 +12,4 @@ Found by a model that wrote none of the code, testing large jobs.
 
 **What stays open.** Seven tunnels serve 1,024 channels in turns of a tick or more, so that round takes 32 to 52 s on a crowded machine. [The case](../../tests/known/relay_with_few_files_is_slow) now demands the promised 10 s.
 Shorter turns would not help, since each caller tries once a tick. To keep short messages on the gateways would, and was not tried.
+It is no regression: side by side, 8e622f71 ended 3 jobs of 3 with an error, and 1f84aeeb finished 3 of 3.

@@ -16,3 +16,4 @@ The old false alarm at a port with no queue at all no longer shows in 64 seeds. 
 **What stays open.** A node that reaches nearly all others does not sweep: to it, a small rack that is cut off looks like a swamped port, which hundreds of relays would swamp further.
 It relies on the other end, which sweeps only while it waits or sends. With 1,024 files, a lone process sweeps about 170 nodes in time.
 At loads of 130 to 310, the first case still failed in 3 runs of 18. One failure was traced, on crowded cores: both ends had found the relays, and those got a core only about once a second.
+On one crowded core, 8e622f71 failed 3 runs of 3 and 1f84aeeb 3 of 3, so that is no regression.

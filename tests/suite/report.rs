@@ -186,6 +186,14 @@ fn no_rank_is_missed_for_being_slow_to_send_its_figures() {
 }
 
 #[test]
+fn nor_is_one_that_was_known_to_have_finalized() {
+    let job = Program::test("hears_of_a_departure").job("").layout("2x1");
+    let (run, page) = written(|path| job.options(&format!("--report {path}")).run());
+    assert!(run.status.success(), "{run}");
+    assert!(text(&page).contains("2 ranks on 2 nodes") && !page.contains("missing"), "{}", text(&page));
+}
+
+#[test]
 fn survivors_write_the_report_whoever_was_lost() {
     for lost in [0, 4, 7] {
         let job = late(&format!("one_lost_rank {lost}")).layout("4x2");

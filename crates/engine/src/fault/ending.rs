@@ -133,6 +133,14 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
+    /// Forgets that `process` has said that it was finalizing, since the figures for a report pass after that.
+    pub fn resume_messages_with(&mut self, process: Process) {
+        self.with_comm(CommId::JOB, |comm, _| {
+            let channel = comm.peer_table.channel_mut(process);
+            (channel.departed, channel.only_listens) = (false, false);
+        });
+    }
+
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
     /// program has recovered from, and idle spares.
     pub fn excused(&self) -> Vec<Process> {

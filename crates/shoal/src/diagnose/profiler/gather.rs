@@ -75,6 +75,7 @@ struct Neighbour {
 
 impl Neighbour {
     fn greet(engine: &mut RealEngine, process: Process) -> Self {
+        engine.resume_messages_with(process);
         let empty = || Buffer { memory: Region::zeroed(0), bytes: 0 };
         let own = engine.send(CommId::JOB, process, GREETING_TAG, empty(), SendMode::Standard);
         engine.detach(own);
