@@ -84,7 +84,8 @@ WIDE_MISDEEDS = [
 class Scenario:
     def __init__(self, seed):
         self.seed, self.random = seed, random.Random(seed)
-        self.faults, self.options, self.environment = [], [], {}
+        self.faults: list[str] = []
+        self.options, self.environment = [], {}
         self.visit = None  # What somebody does to the job from outside, as named in visits.py.
         self.script = None  # If there is one, the player runs it in place of the workload.
         self.hunt = []  # What hunts.py does, if that is the visit.
