@@ -382,6 +382,15 @@ fn so_it_does_with_the_flags_that_cmake_keeps() {
 }
 
 #[test]
+fn a_view_or_a_target_of_widened_mpi_real_takes_only_reals_of_8_bytes() {
+    let run = built_by_shell("check.f90 viewed.f90", MPIFORT, "-fdefault-real-8");
+    run("").assert_passed();
+    for case in ["file", "window"] {
+        assert_refused(&run(case), "in the file's view or the target's datatype");
+    }
+}
+
+#[test]
 fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
     for (_, binding) in &BINDINGS[1..] {
         let run = kinds(BY_HAND, &format!("{binding} -fdefault-real-8"));
@@ -597,6 +606,13 @@ fn an_array_that_an_intrinsics_result_has_allocated_is_passed_whole() {
 #[test]
 fn so_it_is_through_a_dummy_of_assumed_type() {
     built_by_shell("check.f90 untyped.f90", MPIFORT, "-O2")("").assert_passed();
+}
+
+#[test]
+fn so_it_is_if_a_real_or_an_address_lay_where_its_descriptor_is() {
+    for flags in ["-DLITTER=3d0", "-DLITTER=loc(given) -fPIE -pie"] {
+        built_by_shell("check.f90 littered.F90", MPIFORT, flags)("").assert_passed();
+    }
 }
 
 #[test]

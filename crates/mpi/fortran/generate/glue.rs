@@ -103,7 +103,9 @@ impl Body {
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
+        body.follow_views(procedure);
         body.check_datatypes(procedure);
+        body.check_counterparts(procedure);
         body.check_formats(procedure);
         body.watch_packing(procedure);
         if stages {
@@ -274,6 +276,36 @@ impl Body {
         }
         if procedure.name() == "Type_free" {
             self.checks += "kinds::forget(datatype_c[0]);";
+        }
+    }
+
+    /// See `src/view.rs`.
+    fn follow_views(&mut self, procedure: &Procedure) {
+        match procedure.name() {
+            "File_set_view" => {
+                self.before += "let is_promoted = kinds::has_promoted(&[etype_c[0], filetype_c[0]]);";
+                self.after += "if code == 0 { view::note(fh_c[0], is_promoted); }";
+            }
+            // C may have closed the last file of this handle, or may open the next.
+            "File_open" => self.after += "if code == 0 { view::note(fh_c[0], false); }",
+            "File_close" => self.checks += "view::note(fh_c[0], false);",
+            _ => {}
+        }
+    }
+
+    /// Holds each buffer's datatype against that of the file's view or the window's target.
+    fn check_counterparts(&mut self, procedure: &Procedure) {
+        let is_promoted = match procedure.parameter("target_datatype") {
+            Some(_) => "kinds::has_promoted(&[handle::widen(read(target_datatype))])",
+            None if procedure.has("File") => "view::is_promoted(fh_c[0])",
+            None => return,
+        };
+        for Parameter { name, .. } in procedure.buffers() {
+            if let Some(datatype) = procedure.datatype_of(name) {
+                let is_used = is_used(procedure, name);
+                self.checks +=
+                    &format!("if {is_promoted} && {is_used} {{ kinds::confirm_wide({datatype}_c[0]); }}");
+            }
         }
     }
 

@@ -121,12 +121,26 @@ fn refuse_unconfirmed() -> ! {
     )
 }
 
+pub fn has_promoted(datatypes: &[Handle]) -> bool {
+    datatypes
+        .iter()
+        .any(|&it| meaning(it).is_some() || remembered(it).is_some_and(|parts| parts.has_promoted))
+}
+
 /// For a call that moves data which it cannot see.
 pub fn refuse_promoted(datatypes: &[Handle]) {
-    let has_promoted =
-        |&it: &Handle| meaning(it).is_some() || remembered(it).is_some_and(|parts| parts.has_promoted);
-    if datatypes.iter().any(has_promoted) {
+    if has_promoted(datatypes) {
         refuse_unconfirmed();
+    }
+}
+
+/// For the datatype of a buffer whose counterpart, in a file or a window, has a promoted one.
+pub fn confirm_wide(datatype: Handle) {
+    if parts(datatype).number != Some(Number::Real(8)) {
+        refuse(
+            "-fdefault-real-8 or a like flag has widened REAL, and this call cannot tell which size MPI_REAL or its kin \
+             mean in the file's view or the target's datatype; name the size there, as in MPI_REAL8 or MPI_REAL4",
+        );
     }
 }
 

@@ -34,6 +34,7 @@ mod sentinel;
 mod staging;
 mod text;
 mod unlinked;
+mod view;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};

@@ -20,6 +20,8 @@ const CHARACTER: u8 = 6;
 /// `type(c_ptr)`, `type(c_funptr)` or `class(*)`.
 const OPAQUE: u8 = 10;
 
+const BEYOND_ANY_ELEMENT_BYTES: usize = 1 << 40;
+
 /// An attribute that gfortran never sets.
 const BYTE_STRIDES: i16 = 0x5348;
 
@@ -34,7 +36,7 @@ pub struct Descriptor {
     rank: i8,
     type_code: u8,
     attribute: i16,
-    /// The unit of the strides. For a pointer to a component, it is the size of the whole element. Some arrays have 0.
+    /// The unit of the strides. For a pointer to a component, it is the size of the whole element. Some arrays have 0, or whatever lay on the stack.
     span_bytes: usize,
     dimensions: [Dimension; 0],
 }
@@ -64,7 +66,7 @@ unsafe fn parts<'a>(descriptor: Ref) -> (&'a Descriptor, &'a [Dimension]) {
 /// Ends the job if the address may not be that of the program's data, now or for as long as the call `keeps_address`.
 pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
     // SAFETY: the caller's contract. A C descriptor has its attribute and type in the high bytes of this word.
-    if unsafe { (*descriptor.cast::<Descriptor>()).element_bytes } >> 40 != 0 {
+    if unsafe { (*descriptor.cast::<Descriptor>()).element_bytes } >= BEYOND_ANY_ELEMENT_BYTES {
         refuse("this program was compiled with the mpi_f08 of Shoal 0.1.0; compile it again");
     }
     // SAFETY: the caller's contract.
@@ -113,7 +115,10 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
 pub unsafe fn is_part(descriptor: Ref) -> bool {
     // SAFETY: the caller's contract.
     let head = unsafe { &*descriptor.cast::<Descriptor>() };
-    head.version == 0 && head.span_bytes > head.element_bytes() && head.element_bytes > 0
+    head.version == 0
+        && head.span_bytes > head.element_bytes()
+        && head.span_bytes < BEYOND_ANY_ELEMENT_BYTES
+        && head.element_bytes > 0
 }
 
 #[cold]

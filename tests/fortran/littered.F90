@@ -1,0 +1,28 @@
+! Sums a local array that an assignment has allocated. Its descriptor keeps the LITTER that was on the stack.
+program littered
+  use mpi_f08
+  implicit none
+  real(8) :: given(3) = [1, 2, 3]
+
+  call MPI_Init()
+  call litter
+  call sum_packed
+  call finish
+contains
+  subroutine litter
+    integer(8) :: words(500)
+    words = transfer(LITTER, 0_8)
+  end subroutine
+
+  subroutine sum_packed
+    real(8), allocatable :: x(:)
+    x = pack(given, given > 0)
+    call add_up(x)
+    call check(all(x == 2 * given), 'the sums')
+  end subroutine
+
+  subroutine add_up(x)
+    type(*) :: x(:)
+    call MPI_Allreduce(MPI_IN_PLACE, x, 3, MPI_REAL8, MPI_SUM, MPI_COMM_WORLD)
+  end subroutine
+end program
