@@ -6,7 +6,15 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Cause.** [Parking](recovery-rewinds-a-stream.md) refuses every pass that reads on.
 
-**Fix.** None. This model needs the place of the fault, and one that keeps nothing would be wrong there. They differ only in whether they read while the lost steps are repeated. So the stream would have to be put back just when the new pass reaches the call that failed.
-Putting it back at a commit is too late. Counting calls since the last restore is too early, by as many calls as the pass needs to set itself up, and then gives the other model wrong records in silence. Neither was built, since an error is better than a wrong success.
+**No fix is possible.** Two models read a record (`r`) and call a barrier (`b`) in each step, and commit (`C`) after every second. One keeps its records. The other keeps none, and calls one barrier to set itself up after a restore (`P`).
+With the first release, which left streams alone, and a crash in step 3, they gave:
+
+| Model | Calls | Sum, where 10 is right |
+|---|---|--:|
+| Keeps its records | `PrbrbCrb Pbr bC` | 10 |
+| Keeps none | `PrbrbCrb Pbr brbC` | 12 |
+
+Their calls are the same up to the first read after the recovery. That must give one record 4 and the other record 3, so any record is wrong for one of them.
+Nor can a later commit judge: a valid model that reads two records in some steps goes on just as the second does.
 
 **Test.** [The case](../../tests/known/reader_that_keeps_its_place_is_refused) is expected to fail. Such a model must note its place with `ftell`, and seek there in each pass.

@@ -46,7 +46,9 @@ def run_resilient(model: Callable[[], T]) -> T:
         _orders.clear()
         return MPI.ERR_OTHER if errors else MPI.SUCCESS
 
-    code = _library.MPIX_Run_resilient(ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass), None)
+    function = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass)
+    # A function that is its own context is never left by a jump.
+    code = _library.MPIX_Run_resilient(function, function)
     if code != MPI.SUCCESS:
         raise MPI.Exception(code) from next(iter(errors), None)
     return results[0]

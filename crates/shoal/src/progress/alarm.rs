@@ -7,10 +7,13 @@
 //! So a caller that has long kept coming back gets an alarm beyond the next clock tick.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
@@ -19,8 +22,11 @@ use super::limits::{
     WINDOW_TAKEOVER_TIME,
 };
 
+/// Zero would disarm the timer.
+const AT_ONCE: Duration = Duration::from_nanos(1);
+
 pub struct Alarm {
-    timer: Checked,
+    timer: Arc<Checked>,
     pub housekeeping_timer: HousekeepingTimer,
     rings_at: Instant,
     /// When the caller last handed over, and how many more times it may leave before it does so again.
@@ -37,7 +43,7 @@ impl Alarm {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         Ok(Self {
-            timer: Checked::new(timer),
+            timer: Arc::new(Checked::new(timer)),
             housekeeping_timer: HousekeepingTimer::new(),
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
@@ -53,8 +59,16 @@ impl Alarm {
     }
 
     pub fn ring(&mut self) {
-        // Zero would disarm it.
-        self.set(Instant::now(), Duration::from_nanos(1));
+        self.set(Instant::now(), AT_ONCE);
+    }
+
+    /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
+    pub fn ringer(&self) -> impl Fn() + Send + Sync + use<> {
+        let timer = Arc::downgrade(&self.timer);
+        let ring = |timer: Arc<Checked>| {
+            timerfd_settime(timer.get().ok()?, TimerfdTimerFlags::empty(), &once(AT_ONCE)).ok()
+        };
+        move || _ = timer.upgrade().and_then(ring)
     }
 
     /// The caller is leaving work behind.
@@ -133,11 +147,14 @@ impl Alarm {
     }
 
     fn set(&mut self, now: Instant, delay: Duration) {
-        let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-        self.timer.set_timer(TimerfdTimerFlags::empty(), &once);
+        self.timer.set_timer(TimerfdTimerFlags::empty(), &once(delay));
         self.rings_at = now + delay;
         self.go_stale();
     }
+}
+
+fn once(delay: Duration) -> Itimerspec {
+    Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) }
 }
 
 /// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.

@@ -71,6 +71,8 @@ struct Step {
     roster: Roster,
     /// The tasks that wait for what their ranks have left running.
     lingering: BTreeSet<Rank>,
+    /// Those whose ranks have left something that has yet to end.
+    leftovers: BTreeSet<Rank>,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
     /// How much longer the ranks of an aborted job have to end by themselves.
@@ -118,6 +120,12 @@ pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
         next_look = Instant::now() + TICK;
         step.outcome = step.srun.try_wait()?;
         if let Some(outcome) = step.outcome.filter(|_| is_flushed || HAS_LOST_READER.load(Relaxed)) {
+            if let Some(rank) = step.leftovers.first() {
+                step.lose(
+                    1,
+                    &format!("giving up on what rank {rank} has left running; its output may be lost"),
+                );
+            }
             let (status, (sender, flushed)) = (step.status(outcome), mpsc::channel());
             step.relics.into_iter().for_each(|relic| relic.settle(status, step.loss.is_some()));
             console::flush(sender, ());
@@ -167,6 +175,7 @@ impl Step {
             // Until a task has said how many there are.
             roster: Roster::new(1, job.is_newcomer, job.timeouts),
             lingering: BTreeSet::new(),
+            leftovers: BTreeSet::new(),
             request_to_end: None,
             curfew: None,
             verdict: None,
@@ -188,15 +197,23 @@ impl Step {
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
+            Record::WrapperRunsOn => self.roster.wait_for_wrapper(),
             Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Crashing(status)) => {
+                if let Some(process) = ledger.process(rank) {
+                    ledger.note_crash(process, status);
+                }
+            }
             Record::Said(Statement::Started) => self.roster.note_end_of_start(rank),
             Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
             Record::Said(Statement::Finished(excused)) => {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
-            Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
-            Record::Said(Statement::LeftOut(_)) => {}
+            Record::Said(Statement::Bequeathed(relic)) => {
+                self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
+            }
+            Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {
@@ -205,12 +222,8 @@ impl Step {
                 self.abort_grace.get_or_insert(SAVING_GRACE);
             }
             Record::Lingers => _ = self.lingering.insert(rank),
-            Record::Leftover => {
-                self.lose(
-                    1,
-                    &format!("giving up on what rank {rank} has left running; its output may be lost"),
-                );
-            }
+            Record::Leftover => _ = self.leftovers.insert(rank),
+            Record::Drained => _ = self.leftovers.remove(&rank),
             Record::Ended(ending) => {
                 self.lingering.remove(&rank);
                 self.roster.end(rank, ending, self.request_to_end.is_some());
