@@ -16,6 +16,10 @@ for word; do
     [ -n "$prefix" ] && [ -x "$prefix/bin/shoal" ] && break
 done
 shoal=$(PATH=${prefix:+$prefix/bin:}$PATH command -v shoal) || { echo "job.sbatch: put Shoal's bin folder on the PATH" >&2; exit 127; }
+if env -u SLURM_JOB_ID "$shoal" srun true 2>&1 | grep -q 'unrecognized subcommand'; then
+    echo "job.sbatch: $shoal is older than this script; link the program with this release, or use that one's script" >&2
+    exit 127
+fi
 
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"

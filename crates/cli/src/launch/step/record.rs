@@ -34,15 +34,19 @@ pub enum Record {
     Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The rank is not stopped.
     Runs,
+    /// Its program has ended, and its wrapper may be saving files.
+    WrapperRunsOn,
     /// The rank has begun start-up, and so waits for all the others.
     Starts,
     Said(Statement),
     /// The rank has ended, but something that it has started still holds its output.
     Lingers,
-    /// The task gives up waiting for that.
+    /// That has not ended in time.
     Leftover,
-    /// Its last record. So all output has arrived once this has.
+    /// All output has arrived once this has, but for that of a leftover.
     Ended(Ending),
+    /// What a failed rank had left running has ended after all.
+    Drained,
 }
 
 impl Record {

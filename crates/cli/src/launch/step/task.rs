@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
+use rustix::io::{Errno, FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
+use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, test_kill_process, wait};
 use shoal_os::process::with_signals_blocked;
 use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
@@ -26,11 +26,15 @@ use crate::launch::wire::{Ending, Stream};
 /// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
 pub fn run_task(program: &Program, command: Command) -> ! {
     with_signals_blocked(|| {
-        let ending = attend(command).unwrap_or_else(|error| {
+        let mut pipes = Pipes { open: Vec::new(), chunk: vec![0; READ_BYTES] };
+        let ending = attend(command, &mut pipes).unwrap_or_else(|error| {
             Record::Output(Stream::Errors, format!("shoal: {}\n", explain(program, &error)).into()).send();
             Ending::Exited(exit_status(&error))
         });
         Record::Ended(ending).send();
+        if ending.is_crash() {
+            pipes.outlast();
+        }
         if ending.status() > 128 {
             thread::sleep(WITNESS_TIME);
         }
@@ -39,7 +43,7 @@ pub fn run_task(program: &Program, command: Command) -> ! {
     })
 }
 
-fn attend(mut command: Command) -> io::Result<Ending> {
+fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
     let ((ours, theirs), (mut children, notifier)) = (UnixStream::pair()?, UnixStream::pair()?);
     children.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
@@ -49,7 +53,7 @@ fn attend(mut command: Command) -> io::Result<Ending> {
     command.envs([StatusChannel::offer(theirs.as_fd())?]).env_remove("SLURM_LABELIO");
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);
-    let mut pipes = Pipes::attach(&mut command)?;
+    pipes.attach(&mut command)?;
     let (mut session, mut server) = (Session::new(ours, 0)?, Server::new(String::new(), 0));
     // Slurm may know a task's processes only by their descent.
     set_child_subreaper(Some(getpid()))?;
@@ -67,6 +71,9 @@ fn attend(mut command: Command) -> io::Result<Ending> {
             if ![child].into_iter().chain(session.wrapped()).filter_map(Process::find).any(|it| it.is_stopped)
             {
                 Record::Runs.send();
+                if session.wrapped().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
+                    Record::WrapperRunsOn.send();
+                }
             }
         }
         // Looked at first, so that all that the rank has said is read before its end is reported.
@@ -83,7 +90,7 @@ fn attend(mut command: Command) -> io::Result<Ending> {
                 Request::Barrier => Record::Starts.send(),
                 // Slurm has no way back from the launcher to a task.
                 Request::Flush => session.give_receipt(true),
-                Request::Init(_) | Request::Unknown(_) => {}
+                Request::Init(_) | Request::KeepsRetrying | Request::Unknown(_) => {}
             }
         }
         if let Some(ending) = ending {
@@ -104,12 +111,13 @@ struct Pipes {
 }
 
 impl Pipes {
-    fn attach(command: &mut Command) -> io::Result<Self> {
+    fn attach(&mut self, command: &mut Command) -> io::Result<()> {
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
         command.stdout(their_output).stderr(their_errors);
         let open = vec![(Stream::Output, output), (Stream::Errors, errors)];
         open.iter().try_for_each(|(_, pipe)| ioctl_fionbio(pipe, true))?;
-        Ok(Self { open, chunk: vec![0; READ_BYTES] })
+        self.open = open;
+        Ok(())
     }
 
     fn files(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
@@ -123,6 +131,15 @@ impl Pipes {
             Record::Output(*stream, self.chunk[..bytes].to_vec()).send();
             bytes > 0
         });
+    }
+
+    /// The job may go on without this rank, and what that has left running has as long.
+    fn outlast(&mut self) {
+        while !self.open.is_empty() {
+            await_any(self.files(), TASK_BEAT);
+            self.pass_on();
+        }
+        Record::Drained.send();
     }
 
     /// Waits for what the rank has left running with one of them, such as a filter. Slurm kills that when the tasks have ended.
