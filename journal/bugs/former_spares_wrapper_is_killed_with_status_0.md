@@ -14,6 +14,8 @@ It prints no word of that, since b5af02ea also removed the line "the job has fin
 The same mistake was in three more places. The healthy wrapper of a rank that stayed stopped was killed with it. Under Slurm, `mpiexec` killed every lost rank's wrapper after 30 s.
 And a respawned wrapper that was slow to start its program was killed, so that its child counted as left running, and the job had status 1.
 
+The first version gave the proxy 0.5 s to see a stopped program die, and on a crowded machine killed the wrapper after all. It now gets 8 s.
+
 **Tests.** The first four in [wrappers.rs](../../tests/suite/wrappers.rs). Each was seen to fail without the fix.
 
 **Cost.** A job lasts as long as such a wrapper does. Slurm's tasks send one more kind of record. Under Slurm a program that is still stopped or cut off is killed with its wrapper, since `srun` kills whole tasks.

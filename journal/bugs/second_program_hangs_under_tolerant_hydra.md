@@ -6,8 +6,8 @@
 
 **Cause.** The first program's `shoal-holder` reads the socket to see it close, and so took bytes of the second program's replies.
 
-**Fix.** The first program marks the socket, and the second is refused at once. Without that option Hydra closes the socket at the first program's end, and so does Slurm's `pmi2`. There `MPI_Init` already failed at once, which the README now says.
+**Fix.** The first program marks the socket, and the second is refused at once. Without that option Hydra closes the socket at the first program's end, and so does Slurm's `pmi2`. There `MPI_Init` already failed at once, but said only "the launcher has gone". It now names this cause too.
 
-**Test.** `a_second_program_is_refused_at_once_under_a_tolerant_hydra` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
+**Test.** `a_second_program_is_refused_at_once_under_hydra_and_slurm` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
 
 **Cost.** None.

@@ -70,10 +70,12 @@ fn a_wrapper_that_keeps_starting_its_program_again_holds_up_no_job() {
 }
 
 #[test]
-fn a_second_program_is_refused_at_once_under_a_tolerant_hydra() {
+fn a_second_program_is_refused_at_once_under_hydra_and_slurm() {
     let (job, _folder) = scripted(r#"trap : USR1; "$@" && "$@""#);
-    let run = job.env("VICTIMS", "0").env("SHOAL_STARTUP_DEADLINE", "60s").run_under_tolerant_hydra(3);
-    assert!(!run.status.success() && run.stderr.contains("a second MPI program"), "{run}");
+    let job = job.env("VICTIMS", "0").env("SHOAL_STARTUP_DEADLINE", "60s");
+    for run in [job.run_under_tolerant_hydra(3), job.run_under_slurm("srun --mpi=pmi2 --ntasks=3")] {
+        assert!(!run.status.success() && run.stderr.contains("second MPI program"), "{run}");
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub enum Error {
     #[error("the launcher did not answer in time")]
     Late,
     /// The launcher closed its end.
-    #[error("the launcher has gone")]
+    #[error("the launcher has gone; Slurm and Hydra also hang up before a task's second MPI program")]
     Gone,
     /// Another process has this rank's session.
     #[error(

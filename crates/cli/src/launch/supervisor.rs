@@ -339,7 +339,9 @@ impl<'job> Supervisor<'job> {
 
     fn finish_if_over(&mut self) {
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
-        let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
+        // One whose program was killed counts as stopped until its proxy has seen that.
+        let grace = if self.has_killed_stragglers { STALL } else { LAST_WORDS };
+        let is_deserted = self.deserted_for >= Some(grace)
             || (!self.job.has_other_machines || self.extinct_for >= Some(STALL))
                 && self.rank_table.are_only_applicants_left();
         let pace = match self.curfew {

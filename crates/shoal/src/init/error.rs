@@ -82,9 +82,7 @@ pub enum StartupError {
     #[error("SHOAL_JOIN and SHOAL_JOIN_DIR need a launcher, such as `shoal run`")]
     JoinWithoutLauncher,
     /// These tasks have run an MPI program before.
-    #[error(
-        "under PMIx, a task cannot run a second MPI program; launch each by itself, or use Shoal's mpiexec"
-    )]
+    #[error("under PMIx, a task cannot run a second MPI program; launch each by itself, or use `shoal run`")]
     SecondProgram,
     #[error("the process that hosts this node's start-up has gone")]
     LeaderGone,
