@@ -21,12 +21,28 @@ if env -u SLURM_JOB_ID "$shoal" srun true 2>&1 | grep -q 'unrecognized subcomman
     exit 127
 fi
 
+# The old ticket would keep this job from starting. And the jobs that had joined may have taken all ranks, and be running the model.
+end_earlier_run() {
+    rm -f "$SHOAL_JOIN_DIR/ticket"
+    for joined in "$SHOAL_JOIN_DIR"/job-*; do
+        [ -e "$joined" ] || continue
+        id=${joined##*/job-}
+        while ! ids=$(squeue --noheader --user="$(id -u)" --states=running,suspended,stopped,completing --format=%A) || echo "$ids" | grep -qx "$id"; do
+            scancel --quiet "$id"
+            sleep 2
+        done
+        rm -f "$joined"
+    done
+}
+
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ "$SHOAL_RESUME" = on ] || export SHOAL_RESUME=own
-    # If new spares may join the job, its old ticket would keep it from starting.
-    [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || rm -f "$SHOAL_JOIN_DIR/ticket"
+    [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run
+fi
+if [ "$SHOAL_JOIN" = on ] && [ -d "$SHOAL_JOIN_DIR" ]; then
+    touch "$SHOAL_JOIN_DIR/job-$SLURM_JOB_ID" || exit
 fi
 mkdir -p "$SHOAL_CHECKPOINT_DIR" || exit
 trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT

@@ -5,5 +5,6 @@
 int main(void) {
     int major, minor;
     MPI_Get_version(&major, &minor);
+    MPI_Initialized(&(int){0});
     return raise(SIGTERM);
 }

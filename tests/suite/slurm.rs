@@ -173,6 +173,13 @@ fn a_job_of_one_node_replaces_a_lost_node_of_another_and_answers_for_its_own_tas
     }
 }
 
+#[test]
+fn a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it() {
+    let run =
+        Program::test("series").job("").run_under_slurm("tests/slurm/requeue.sh examples/slurm/job.sbatch");
+    assert_eq!(run.value("lines"), "350", "{run}");
+}
+
 /// Runs the lines of a batch script, which has the program in `$1` and Shoal's commands on its path.
 fn batch(options: &str, lines: &str) -> shoal_tests::Run {
     let script = tempfile::NamedTempFile::new().unwrap();

@@ -29,8 +29,8 @@ static ON_LOAD: extern "C" fn() = {
         // A program that calls none of the recovery functions has no use for one.
         exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
         shoal::init::outlet::note_given_streams();
-        // A serial tool that was only built with `mpicc` is no rank.
-        if exit::may_call("libmpi", &["MPI_Init", "MPI_Session_init"]) {
+        // A serial tool that was only built with `mpicc` is no rank, even if it asks `MPI_Initialized`.
+        if exit::may_call("libmpi", &["MPI_Init\0", "MPI_Init_", "MPI_Session_init"]) {
             shoal::init::rank_monitor::watch_from_loading();
             shoal::init::input::watch_from_loading();
         }
