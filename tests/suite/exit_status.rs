@@ -151,3 +151,10 @@ fn under_slurm_a_task_that_ends_before_start_up_does_not_keep_the_others_waiting
         assert_status(run, status);
     }
 }
+
+#[test]
+fn a_job_that_is_cut_apart_in_an_agreement_has_status_1() {
+    let job = Program::test("first_cause").job("0").layout("3x1");
+    let run = job.options("--fault cut:node=1@3s --fault cut:node=2@3s").run();
+    assert!(run.status.code() == Some(1) && run.stderr.contains("quorum"), "{run}");
+}

@@ -48,7 +48,11 @@ static ON_LOAD: extern "C" fn() = {
 
 /// What a process exits with for a fatal error. Another rank's failure is the cause, and its status must not be hidden.
 pub fn status_for(error: &Error) -> c_int {
-    if error.class() == MPIX_ERR_PROC_FAILED { SURVIVOR_STATUS } else { error.class() }
+    if error.class() == MPIX_ERR_PROC_FAILED || error.lacks_quorum() {
+        SURVIVOR_STATUS
+    } else {
+        error.class()
+    }
 }
 
 /// Ends every process of the job with one report, unless the job has left this one out.

@@ -73,6 +73,10 @@ pub enum Cause {
 }
 
 impl Error {
+    pub fn lacks_quorum(&self) -> bool {
+        self.0.exact_code == Some(MPIX_ERR_NO_QUORUM)
+    }
+
     #[cold]
     pub fn new(class: c_int, text: impl ToString) -> Self {
         // A bad argument often comes of the same overrun as a corrupt heap.
