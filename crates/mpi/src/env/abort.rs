@@ -29,8 +29,8 @@ static ON_LOAD: extern "C" fn() = {
         // A program that calls none of the recovery functions has no use for one.
         exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
         shoal::init::outlet::note_given_streams();
-        // A serial tool that was only built with `mpicc` is no rank.
-        if exit::may_call("libmpi", &["MPI_Init", "MPI_Session_init"]) {
+        // A serial tool that was only built with `mpicc` is no rank, even if it asks `MPI_Initialized`.
+        if exit::may_call("libmpi", &["MPI_Init\0", "MPI_Init_", "MPI_Session_init"]) {
             shoal::init::rank_monitor::watch_from_loading();
             shoal::init::input::watch_from_loading();
         }
@@ -48,7 +48,11 @@ static ON_LOAD: extern "C" fn() = {
 
 /// What a process exits with for a fatal error. Another rank's failure is the cause, and its status must not be hidden.
 pub fn status_for(error: &Error) -> c_int {
-    if error.class() == MPIX_ERR_PROC_FAILED { SURVIVOR_STATUS } else { error.class() }
+    if error.class() == MPIX_ERR_PROC_FAILED || error.lacks_quorum() {
+        SURVIVOR_STATUS
+    } else {
+        error.class()
+    }
 }
 
 /// Ends every process of the job with one report, unless the job has left this one out.
