@@ -159,7 +159,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An outage inside an agree costs the ranks that do not repeat it](bugs/agree-split-by-an-outage.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
-- [With `mpi_f08`, an allocatable array of `real(10)` is summed as `real(16)` again](bugs/allocatable_extended_reals_are_summed_as_quads.md)
+- [With `mpi_f08`, an allocatable array of `real(10)` was summed as `real(16)` again](bugs/allocatable_extended_reals_are_summed_as_quads.md)
 - [`MPI_Alltoallv` matched `MPI_Alltoallw`](bugs/alltoallv_matches_alltoallw.md)
 - [Another thread's call turned off the check for a freed copy](bugs/another-threads-call-turns-off-the-copy-check.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
@@ -169,6 +169,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An array that `x = pack(...)` had allocated was sent as its first element](bugs/array_assigned_from_an_intrinsic_is_sent_as_its_first_element.md)
 - [Three kinds of section moved the wrong elements with `mpi_f08`](bugs/associate-of-a-section-moves-wrong-elements.md)
 - [`associate (east => u(grid%nx, :))` sent the wrong elements](bugs/associate-with-a-component-subscript-sends-wrong-row.md)
+- [Two files of ECMWF's FIAT do not compile](bugs/associate_name_for_a_dummy_is_refused.md)
+- [An array that `pack` had allocated was summed wrongly through a dummy `type(*) :: x(:)`](bugs/assumed_type_dummy_of_a_packed_array_sums_wrongly.md)
 - [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
 - [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
 - [The audit forgave a kill in `MPI_Finalize`](bugs/audit-forgave-a-kill-in-finalize.md)
@@ -187,6 +189,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A cancelled `MPI_Isendrecv` was delivered](bugs/cancelled-isendrecv.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
+- [`10M` meant ten months](bugs/capital_m_means_months.md)
 - [A handler that passed SIGTERM on left the job running](bugs/chained-handler-swallowed-sigterm.md)
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
 - [A changed send buffer jammed a healthy link](bugs/changed_send_buffer_breaks_the_link.md)
@@ -198,6 +201,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The test of 100,000 communicators failed on a slow machine](bugs/churn-test-ran-out-of-time.md)
 - [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [A program that closed Shoal's descriptors was told of an internal error](bugs/closed_descriptor_is_an_internal_error.md)
 - [A rank that had closed its standard output printed into its checkpoint](bugs/closed_stdout_damages_confirmed_checkpoints.md)
 - [A close was taken for a read, and a rewind hid one](bugs/closing_an_input_fails_a_recovered_model.md)
 - [The flags of CMake and of pkg-config together printed an error](bugs/cmake-and-pkg-config-name-the-plugin-twice.md)
@@ -217,9 +221,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A commit skipped a file whose file system had failed](bugs/commit-skips-a-file-whose-disk-has-failed.md)
 - [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
 - [A commit crashed beside another thread's write to a string](bugs/commit_crashes_beside_a_threads_internal_write.md)
+- [A commit crashed if one file was open on two units (a regression)](bugs/commit_crashes_for_a_file_that_is_open_twice.md)
 - [A stream to a monitor failed a commit](bugs/commit_fails_for_a_monitors_stream.md)
 - [`MPI_Compare_and_swap` refused an integer of a selected kind](bugs/compare_and_swap_refuses_an_f90_integer.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
+- [A copy of `mpiexec` started nothing under Slurm](bugs/copied_mpiexec_fails_in_slurm.md)
 - [Coverage notes went to one misnamed file](bugs/coverage-notes-go-to-one-misnamed-file.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
 - [Once the disk had failed, a crash inside a commit ended the job](bugs/crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
@@ -229,8 +235,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
+- [The abort of a rank that was left out ends its side of a cut](bugs/cut_off_abort_ends_its_side.md)
+- [A machine that was cut off in an agreement ended with 16](bugs/cut_off_agreement_has_status_16.md)
 - [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
 - [On libfabric, a job stayed stuck after damage and loss had ended](bugs/damage_on_libfabric_strands_a_message.md)
+- [A damaged header crashes libfabric's software providers](bugs/damaged-header-crashes-the-provider.md)
 - [A right datatype was refused for the kind of its base variable](bugs/datatype-with-an-offset-is-refused.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Half-written checkpoints of dead jobs filled the disk](bugs/dead_jobs_half_written_checkpoints_fill_the_disk.md)
@@ -255,6 +264,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A crash before `MPI_Init`, or a sole task's, had status 0](bugs/early-crash-had-status-0.md)
 - [An older message let a restore undo a one-sided access](bugs/early-message-lets-a-restore-undo-an-access.md)
 - [A disk that came back empty was never written again](bugs/emptied-checkpoint-disk-is-never-used-again.md)
+- [A wrapper that ended its serial helper killed a healthy job](bugs/ending_a_serial_helper_kills_the_job.md)
 - [The ends of a broken link were cut off before they had reported it](bugs/error-late-after-two-faults.md)
 - [`MPI_File_close` dropped the error of close(2)](bugs/error-of-closing.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
@@ -279,11 +289,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
 - [A resume that failed deleted the only whole checkpoint](bugs/failed_resume_deletes_the_intact_checkpoint.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
+- [A rank that failed late in `MPI_Init` left a Slurm job hanging](bugs/failure_late_in_init_hangs_slurm_job.md)
 - [A fault cancelled another thread's receive from its own rank](bugs/fault-cancels-own-receive.md)
 - [A harmless fault hid a rank's failure](bugs/fault-excused-a-failure.md)
 - [A hybrid model learnt only at its first fault that it could not recover](bugs/fault-in-an-openmp-region.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
 - [With 48 files, a job never got back to speed after an outage](bugs/few-files-stall-a-job-after-an-outage.md)
+- [The fifth shrink on a link that stays broken is refused](bugs/fifth_shrink_is_refused.md)
 - [Only rank 0's `file_perm` counted](bugs/file-perm-of-other-ranks.md)
 - [The hint `filename` was not the given name](bugs/filename-hint.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
@@ -296,6 +308,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
 - [On libfabric, MPI_Finalize hung on a paused rank](bugs/finalize-waits-for-paused-peer-on-libfabric.md)
+- [A job that has finished fails if a node is cut off in `MPI_Finalize`](bugs/finished_job_fails_in_finalize.md)
 - [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
 - [A build with flags by hand lacks the plug-in, and can pass wrong elements](bugs/flags-by-hand.md)
 - [A network that kept flapping held a rebuild for 31 s](bugs/flapping-network-held-a-vote.md)
@@ -319,7 +332,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Freeing a communicator beside a blocked receive gave the wrong source](bugs/free-beside-a-blocked-call.md)
 - [Freeing a shared window waited for nobody](bugs/free-of-a-shared-window.md)
 - [A new key found the attribute of a freed one](bugs/freed-keyval-came-back.md)
+- [A receive that an exit handler freed had a gap in its data](bugs/freed-receive-has-a-gap.md)
 - [Writes whose requests were freed passed a commit](bugs/freed-write-slips-through-a-commit.md)
+- [Freeing a communicator whose agree had no quorum failed every rank](bugs/freeing_after_an_agree_without_quorum_fails_all.md)
 - [One outage failed all later `_from_group` calls](bugs/from_group_fails_for_good_after_an_outage.md)
 - [A frozen node held its launcher after the job had ended](bugs/frozen-node-held-its-launcher.md)
 - [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
@@ -333,6 +348,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With gfortran 16, a name for `(cells%salt)` sent wrong data](bugs/gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [Global Arrays built only with `ENABLE_I8=OFF`](bugs/global-arrays-needs-narrow-integers.md)
+- [A grandchild died of SIGSEGV if its parent had changed user and closed its descriptors](bugs/grandchild_of_another_user_cannot_store.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [A signal that the program handled killed all idle spares](bugs/handled-signal-killed-idle-spares.md)
@@ -347,13 +363,17 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [An outage that heals fails a recovered job, on each machine that had lost its ranks](bugs/healed_outage_fails_a_machine_that_lost_its_ranks.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
+- [The `MPI_IN_PLACE` of a stripped library that hides its symbols and is linked without MPI is refused](bugs/hidden_in_place_is_refused.md)
+- [A stripped library that hides its symbols is refused if its link names `libmpi_fortran.so.1`](bugs/hidden_library_linked_by_file_name_is_refused.md)
 - [A huge page passed for a leak in two tests](bugs/huge-pages-passed-for-a-leak.md)
 - [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
+- [Under Hydra, one crash costs more ranks if their wrappers do not `exec`](bugs/hydra_kills_the_wrappers_of_survivors.md)
 - [Under `-fdefault-integer-8`, `MPIX_Comm_iagree` left each rank its own flag](bugs/iagree_under_wide_integers_keeps_its_own_flag.md)
 - [A bad link is not found while the rank that needs it computes](bugs/idle-link-is-found-late.md)
+- [An idle spare had four threads](bugs/idle-spare-had-four-threads.md)
 - [The pause of a member that nobody needed ended a job with a window](bugs/idle_members_pause_ends_a_window_job.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
 - [The plug-in could not read some valid buffers](bugs/inherited-component-does-not-compile.md)
@@ -363,6 +383,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An invalid call fails the valid call before it](bugs/invalid-call-fails-the-one-before.md)
 - [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
 - [A loop of MPI_Iprobe never heard that its fifth source was lost](bugs/iprobe-of-a-fifth-source-never-fails.md)
+- [A job failed after it had removed its checkpoint](bugs/job-fails-after-removing-its-checkpoint.md)
 - [Other users could write in a join directory](bugs/join-directory-was-shared.md)
 - [`--join` refused `--ports` and `--address`](bugs/join_refuses_ports_and_address.md)
 - [The launcher of a node that has joined outlasts its job](bugs/joined-launcher-outlasts-its-job.md)
@@ -392,6 +413,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
 - [A rank that was left out appended its stale buffer](bugs/left-out-rank-appends-its-stale-buffer.md)
 - [A left-out rank wrote to a file that it had opened after waking](bugs/left_out_rank_keeps_a_file_that_it_opens_late.md)
+- [A rank that knew that it was left out created the result anew](bugs/left_out_rank_truncates_the_result.md)
+- [The commit of a rank that was left out blamed a descriptor (a regression)](bugs/left_out_ranks_commit_blames_a_descriptor.md)
 - [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
 - [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
 - [With `-lgfortran`, a halo sent freed memory](bugs/lgfortran-turns-off-the-section-check.md)
@@ -419,10 +442,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [Once an idle spare's node is silent, `shoal suspend-timeouts` is refused](bugs/lost_idle_spare_forbids_suspending_timeouts.md)
+- [A lost rank's helper failed a Slurm job that had recovered](bugs/lost_ranks_helper_fails_a_recovered_slurm_job.md)
 - [A machine that was not upgraded was called absent](bugs/machine-of-another-build-was-called-absent.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
-- [With `mpi_f08`, a right sum of an allocatable `real(16)` ends the job (a regression)](bugs/matched_sum_of_allocatable_quads_is_refused.md)
+- [With `mpi_f08`, a right sum of an allocatable `real(16)` ended the job](bugs/matched_sum_of_allocatable_quads_is_refused.md)
 - [Two living ranks could not exchange messages after a collective had failed for a pause](bugs/messages-after-a-pause.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
@@ -439,6 +463,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A link that named `-lmpi_fortran` twice ended the job](bugs/naming_mpi_fortran_twice_ends_the_job.md)
 - [A rank's own `mpiexec` failed under `--respawn`](bugs/nested-launch-failed-under-respawn.md)
 - [The communicator made after an outage failed for that outage](bugs/new-comm-fails-for-the-outage-before-it.md)
+- [The batch script failed obscurely for a program of the last release](bugs/new_batch_script_refuses_old_binary.md)
 - [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
 - [A new rank 0 with an empty disk let the shared one fill up](bugs/newcomer_with_an_empty_disk_fills_the_shared_one.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
@@ -454,8 +479,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
 - [A user's operation hung behind a file call](bugs/operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](bugs/operation-on-another-thread.md)
-- [The simulator's oracle misses a relay that comes late](bugs/oracle-misses-a-late-relay.md)
+- [The simulator's oracle missed a relay that came late](bugs/oracle-misses-a-late-relay.md)
 - [An ordered write and another thread's shared write got the same bytes](bugs/ordered-beside-shared.md)
+- [A request whose peers have all finalized can wait for `SHOAL_DEADLINE`](bugs/orphan_waits_for_the_deadline.md)
 - [Other launchers missed a crash](bugs/other-launchers-missed-a-crash.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
@@ -463,12 +489,16 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A rank that died of its own failed filter gave status 0](bugs/own_filters_death_has_status_0.md)
+- [A local array that `pack` had allocated could end the job, by what had lain on the stack](bugs/packed_array_is_refused_by_chance.md)
+- [Rewinding a Fortran unit hid that it had been read where it was parked](bugs/parked_unit_that_is_rewound_at_its_end.md)
 - [A partition puts off the error for a link that broke before it](bugs/partition-hides-a-broken-link.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
 - [A pause put off the error for a node that loses large packets](bugs/pause-puts-off-the-error-for-a-bad-port.md)
 - [A paused aggregator wrote old data over what the others had saved since](bugs/paused-aggregator-writes-old-data.md)
 - [A wait for a lock overlooked a paused second reader](bugs/paused-second-reader.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
+- [A file with `x = 1; 10 end if` did not compile](bugs/plug_in_refuses_a_label_after_a_semicolon.md)
+- [A file with an MPI buffer did not compile with `-fcompare-debug`](bugs/plug_in_refuses_compare_debug.md)
 - [Under PMIx, a second program read the first one's records](bugs/pmix-kept-an-earlier-programs-keys.md)
 - [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
 - [A pointer to an inherited component gave a wrong sum](bugs/pointer-to-an-inherited-part-sends-wrong-data.md)
@@ -494,7 +524,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Python's `commit` missed a dropped array that had been protected while empty](bugs/python_commit_misses_a_series_that_began_empty.md)
 - [Python's commit overlooked a dropped array that came from `bcast`](bugs/python_commit_overlooks_a_dropped_broadcast_array.md)
 - [Python's `commit` called an empty array dropped](bugs/python_commit_refuses_an_empty_array.md)
-- [Python's `commit` calls an empty array dropped if its name is a variable (a regression)](bugs/python_commit_refuses_an_empty_array_named_at_run_time.md)
+- [Python's `commit` called an empty array dropped if its name was a variable (a regression)](bugs/python_commit_refuses_an_empty_array_named_at_run_time.md)
+- [A fault jumped over Python's interpreter](bugs/python_loop_jumps_out_of_the_interpreter.md)
 - [Python's `wait` ended the job on a full disk](bugs/python_wait_ends_the_job_on_a_full_disk.md)
 - [A queue of agrees missed the 30 s](bugs/queued-agrees-were-late.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
@@ -526,11 +557,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
 - [A replaced rank took its failed write along](bugs/replaced-rank-takes-its-write-error-along.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
+- [The report missed a rank that had finalized early](bugs/report-misses-an-early-finalizer.md)
 - ["NATIVE" was refused](bugs/representation-in-capitals.md)
 - [Requests from before the loop defeated every recovery](bugs/request-from-before-loop-defeats-recovery.md)
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
 - [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
 - [After a requeue, the tools saw a node of the job's earlier life](bugs/requeued_job_has_a_phantom_node.md)
+- [A job that was queued again ran beside the nodes that had joined it](bugs/requeued_job_runs_twice_beside_its_spares.md)
 - [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
 - [With as many ports as the manual asked for, no process could be respawned](bugs/respawn-found-no-port.md)
 - [`--respawn` ignored a Fortran runtime error](bugs/respawn-ignored-an-exit.md)
@@ -558,8 +591,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
 - [A resume through a symbolic link erased the archive](bugs/resume-through-a-link-erases-the-archive.md)
 - [A job resumed a checkpoint in which one of its arrays had no elements](bugs/resume_accepts_an_array_that_was_empty.md)
+- [A resumed job deleted the operator's copy of its checkpoint](bugs/resume_deletes_the_operators_copy.md)
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
+- [A wrapper that kept starting its program again held up the job](bugs/retrying_wrapper_holds_up_its_job.md)
 - [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
 - [Revoking a communicator also revoked a C library's duplicate](bugs/revoke_reaches_a_librarys_own_duplicate.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
@@ -583,7 +618,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A search missed the last link of a node](bugs/search-misses-a-last-link.md)
 - [A search missed the few nodes between two racks](bugs/search-misses-the-way-round-two-racks.md)
 - [A second job deleted a running job's checkpoint while its rank 0 was dead](bugs/second-job-deletes-while-rank-0-is-dead.md)
+- [Under Hydra with `-disable-auto-cleanup`, a task's second MPI program hung](bugs/second_program_hangs_under_tolerant_hydra.md)
 - [Under `--respawn`, a script's second MPI program is refused](bugs/second_program_is_refused_under_respawn.md)
+- [After gfortran 12, a section of an array that `pack` had allocated was sent as its first element](bugs/section_of_a_packed_array_moves_one_element.md)
 - [A restore undid the broadcast of a seed](bugs/seed-from-the-clock.md)
 - [A sender that had forgotten a communicator finalized, though its message was lost](bugs/sender-forgets-a-lost-message.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
@@ -660,6 +697,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`shoal status` reported a deadlock in a healthy job](bugs/status-showed-a-deadlock-that-was-none.md)
 - [`shoal status` was slow on a crowded machine, and left out a stopped rank](bugs/status-slow-or-incomplete.md)
 - [`shoal status` calls a running job STOPPED, for a rank that was replaced](bugs/status_blames_a_rank_that_was_replaced.md)
+- [`shoal status PID` denied the job of `mpiexec` under Slurm](bugs/status_denies_mpiexec_in_slurm.md)
 - [`shoal status` gave pid 0 for a newcomer](bugs/status_gives_pid_0_for_a_respawned_rank.md)
 - [After a respawn on a host, `shoal status` no longer sees that its link is slow](bugs/status_misses_a_slow_link_after_a_respawn.md)
 - [`shoal status` panicked without a newcomer's file](bugs/status_panics_without_the_join_directory.md)
@@ -667,7 +705,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [Stopping a tool that never calls MPI killed its wrapper](bugs/stopped_tool_kills_its_wrapper.md)
 - [A store beside a long put failed the window](bugs/store_beside_a_long_put_fails_the_window.md)
-- [A loop that stores in its own part under a lock is taken for one that polls](bugs/storing_in_own_window_is_taken_for_polling.md)
+- [A loop that stored in its own part under a lock was taken for one that polls](bugs/storing_in_own_window_is_taken_for_polling.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
 - [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
@@ -691,6 +729,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Sync and close succeeded without syncing](bugs/sync-without-a-sync.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
+- [A model that stopped on SIGTERM lost its checkpoint](bugs/terminated-job-removes-its-checkpoint.md)
 - [A job that SIGTERM ended got the status of a crash that it had recovered from](bugs/terminated_job_has_status_of_a_recovered_crash.md)
 - [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
@@ -704,12 +743,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [`transpose(cells%salt)` sent the other components](bugs/transpose-of-a-component-sends-other-components.md)
 - [A run that was resumed twice left its first checkpoint](bugs/twice-resumed-run.md)
+- [A forecast that was resumed twice could not resume again](bugs/twice_resumed_checkpoint_is_refused.md)
 - [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
 - [Two failed writes put the pointer back by only one](bugs/two-failed-writes.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
+- [A recovery left a unit on `/dev/null` open](bugs/unit_on_dev_null_outlives_its_pass.md)
 - [A unit that a pass had read to its end was not watched after a recovery](bugs/unit_that_was_read_to_its_end_is_not_watched.md)
 - [The loop hung on a partitioned send that was not ready](bugs/unready-partition.md)
 - [A join directory that the machines do not share shows only at the first crash](bugs/unshared_join_directory_is_found_at_the_first_crash.md)
@@ -722,6 +763,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
 - [The plug-in refused valid scalar subscripts, and substrings of constants](bugs/valid_subscripts_do_not_compile.md)
+- [Under `-fdefault-real-8`, `real(4)` output through a view of `MPI_REAL` was scrambled](bugs/view_of_widened_reals_misplaces_single_output.md)
 - [A wait succeeded for a commit that had skipped the disk](bugs/wait-confirms-commit-that-skipped-disk.md)
 - [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
@@ -740,6 +782,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After one recovery, `MPI_Win_free` hid every later failure](bugs/win_free_hides_a_second_crash.md)
 - [A window failed for an outage that was over](bugs/window-fails-for-an-outage-that-is-over.md)
 - [The commit asked for a barrier that was there](bugs/window_check_overlooks_the_barrier.md)
+- [Accesses fail while an exit handler is yet to free their window](bugs/window_freed_at_exit_fails_accesses.md)
 - [`MPI_Finalize` sent the program a SIGCHLD](bugs/witness-caused-a-sigchld.md)
 - [A witness kept a program's own filter open](bugs/witness-held-a-filter-open.md)
 - [A pipeline of ksh93 hid a crash](bugs/witness-missed-a-ksh-pipeline.md)
@@ -753,5 +796,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A wrapped program's `_exit(0)` counted as status 1](bugs/wrapped-exit-0-failed.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
 - [A wrapper with a dummy `buffer(..)` received into the wrong place](bugs/wrapper-of-any-rank-receives-into-wrong-place.md)
+- [A wrapper that used descriptor 4 made a Slurm job's status wrong](bugs/wrapper_that_uses_descriptor_4_breaks_slurm_status.md)
+- [A wrapper's clean-up hid the status of the first cause](bugs/wrappers_clean_up_hides_the_first_cause.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)
+- [Some sums of `real(10)` as `real(16)`, or the reverse, cannot be told from right ones](bugs/wrong_format_of_16_bytes_goes_unseen.md)
 - [Locks taken hand over hand hung beside `MPI_Win_lock_all`](bugs/yielded_lock_hangs_lock_all.md)
