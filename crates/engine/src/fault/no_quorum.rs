@@ -43,8 +43,6 @@ pub(crate) struct Unclaimed {
 #[derive(Clone, Copy, PartialEq)]
 enum Witness {
     None,
-    /// The program has freed the agree's communicator, and may be about to shrink another.
-    Expected,
     Asked(AgreementKey),
     /// All have, so nobody took the result.
     Cleared,
@@ -175,11 +173,6 @@ impl<F: Fabric> Engine<F> {
     /// The program has freed the communicator, so it will claim no agreement of it.
     pub(crate) fn abandon_agreement_of(&mut self, id: CommId) {
         self.abandon_agreements(id, |it| it.comm == id);
-        for it in self.unclaimed.iter_mut().filter(|it| it.comm == id && it.purpose == Purpose::Agree) {
-            if it.witness == Witness::None {
-                it.witness = Witness::Expected;
-            }
-        }
         self.judge_abandoned_agreements();
     }
 
@@ -203,7 +196,9 @@ impl<F: Fabric> Engine<F> {
                     // The wait has a limit, since whoever took the result may be waiting for this process elsewhere.
                     let now = self.worker.fabric.now();
                     let is_overdue = now >= *it.missed_at.get_or_insert(now) + WITNESS_WAIT;
-                    missed.push((*it, it.witness != Witness::None && !is_overdue));
+                    missed.extend(
+                        (it.is_superseded || it.witness == Witness::None || is_overdue).then_some(*it),
+                    );
                 }
                 Some(_) if it.is_superseded => {
                     self.worker.requests.detach(it.request, None);
@@ -213,13 +208,12 @@ impl<F: Fabric> Engine<F> {
             }
             true
         });
-        for (Unclaimed { comm, purpose, is_superseded, .. }, awaits_witness) in missed {
-            if is_superseded && self.comms.get(&comm).is_some_and(|comm| comm.state == CommState::InUse) {
-                // The next decision shows whether anybody took the result. Whoever did must not wait for this process.
-                self.revoke(comm);
-            } else if !awaits_witness {
+        for Unclaimed { comm, purpose, is_superseded, .. } in missed {
+            if !is_superseded || self.comms.get(&comm).is_none_or(|comm| comm.state != CommState::InUse) {
                 return self.withdraw_for_missing(purpose);
             }
+            // The next decision shows whether anybody took the result. Whoever did must not wait for this process.
+            self.revoke(comm);
         }
     }
 
@@ -228,11 +222,12 @@ impl<F: Fabric> Engine<F> {
         if self.unclaimed.iter().any(|it| it.comm == id && it.is_superseded) { SKIPPED_AGREE } else { 0 }
     }
 
-    /// The shares with which to enter the shrink or the rebuild `key`, for the agrees that were abandoned elsewhere.
+    /// The shares with which to enter the shrink or the rebuild `key`, for the agreements that were abandoned elsewhere.
+    /// A rebuild has none, since its spares take its result.
     pub(super) fn ask_witness(&mut self, key: AgreementKey) -> i64 {
         let mut shares = 0_i64;
-        for it in self.unclaimed.iter_mut().filter(|it| it.is_abandoned && it.comm != key.comm.id) {
-            if matches!(it.witness, Witness::None | Witness::Expected) && it.purpose == Purpose::Agree {
+        for it in self.unclaimed.iter_mut().filter(|it| it.is_abandoned && !it.is_superseded) {
+            if it.witness == Witness::None && it.purpose != Purpose::Rebuild {
                 (it.witness, shares) = (Witness::Asked(key), shares.wrapping_add(it.share));
             }
         }
@@ -283,9 +278,6 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn abandon_all_agreements(&mut self) {
         self.stop_waiting_for_quorum();
         self.abandon_agreements(CommId::NONE, |_| true);
-        for it in self.unclaimed.iter_mut().filter(|it| it.is_superseded && it.witness != Witness::Cleared) {
-            it.witness = Witness::None;
-        }
         self.judge_abandoned_agreements();
     }
 

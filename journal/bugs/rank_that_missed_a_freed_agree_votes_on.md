@@ -1,0 +1,13 @@
+# A rank that had missed an agree's result went on voting for 8 s
+
+Found by a model that wrote none of the code, testing [a mend for freed communicators](freeing_after_an_agree_without_quorum_fails_all.md). No release has it.
+
+**How it showed.** An outage gave two ranks an agree's result, and the third `MPIX_ERR_NO_QUORUM`. That one freed the communicator. After the heal, a sum and another agree succeeded with its stale data, and the status was 0.
+
+**Cause.** The mend put off that rank's withdrawal, and held none of its calls back meanwhile.
+
+**Fix.** The mend is undone, so the rank leaves as soon as it has both freed the communicator and heard the result.
+
+**Test.** `it_is_out_before_it_can_make_another_call`, in `crates/sim/tests/sim/outages.rs`. It was not run with the mend in place.
+
+**Cost.** The earlier bug is open again.
