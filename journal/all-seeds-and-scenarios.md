@@ -25,6 +25,7 @@ Its second transpose took 15 to 31 s, and at 8e622f71 10 to 23. With no throttle
 ## The outside checks
 
 A history check on real TCP, whose authors wrote none of the code, held 73 of 73 scenarios. Its slowest error took 8.3 s, and its slowest agreement 25.1 s.
+Two more runs, with the first two fixes above, each held 72. In both, `bridge_with_late_leader` had its error after 10.6 or 10.7 s, which is [a known issue](bugs/guesses-about-a-late-leader.md).
 
 Of 70 cases of earlier bugs in the detector, libfabric and the tools, and of outages, false alarms and late errors, 66 held in one run.
 
