@@ -5,6 +5,7 @@ program overstated
   integer, parameter :: limit = 3
   type(MPI_Datatype) :: types(7)
   type(MPI_Status) :: status
+  type(MPI_Request) :: both
   integer :: k, sent(12) = [(k, k=1, 12)], plain(64), rows(2, 64), which, length, numbers, way, error
 
   call MPI_Init()
@@ -37,6 +38,10 @@ program overstated
       end do
     end do
   end do
+  rows = 0
+  call MPI_Isendrecv(sent, 4, MPI_INTEGER, 0, 0, rows(1, :4), 99, MPI_INTEGER, 0, 0, MPI_COMM_SELF, both, error)
+  if (error == MPI_SUCCESS) call MPI_Wait(both, status, error)
+  call check(error == MPI_SUCCESS .and. all(rows(1, :5) == [1, 2, 3, 4, 0]), 'a predefined datatype')
   call finish
 contains
   integer function receive(to, way) result(class)

@@ -74,7 +74,9 @@ fn scattered_elements(procedure: &Procedure, buffer: &str, count: &Parameter) ->
 
 /// The statements that cut a buffer's count to its section, if that count is only a limit.
 pub fn cut_limit(procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-    let is_receive = kind.direction == Direction::Out && procedure.has("Status") && !procedure.has("File");
+    let is_message =
+        procedure.has("Status") && !procedure.has("File") || procedure.parameter("recvtag").is_some();
+    let is_receive = kind.direction == Direction::Out && is_message;
     let (limit, datatype) =
         match (packed_size(procedure, name), procedure.count_of(name), procedure.datatype_of(name)) {
             (Some(size), ..) => (size, "c::BYTE".to_owned()),
