@@ -9,6 +9,7 @@
 !   closes   reads at step 0, and closes the unit as the last pass ends
 !   sips     reads one source in each pass
 !   discards opens a unit on /dev/null in each pass, and unit 6 on a file
+!   mumbles  reads one source at step 0, and writes no characters in each step
 module habits
   use mpi_f08
   implicit none
@@ -33,7 +34,7 @@ contains
       if (form == 'unformatted') read (unit, iostat=status) source
       if (form /= 'unformatted') read (unit, *, iostat=status) source
       if (status == 0) total = total + source
-      if (status /= 0 .or. habit == 'sips') exit
+      if (status /= 0 .or. habit == 'sips' .or. habit == 'mumbles') exit
     end do
   end function
 
@@ -47,7 +48,7 @@ contains
     level = 0
     call MPIX_Checkpoint_protect('step', step, 1, MPI_INTEGER)
     call MPIX_Checkpoint_protect('level', level, 1, MPI_INTEGER)
-    if (rank == 0 .and. (step == 0 .or. (habit /= 'appends' .and. habit /= 'closes'))) then
+    if (rank == 0 .and. (step == 0 .or. (habit /= 'appends' .and. habit /= 'closes' .and. habit /= 'mumbles'))) then
       if (habit == 'rewinds') rewind (unit)
       level = total()
       if (level == 0 .and. habit == 'cycles') rewind (unit)
@@ -56,6 +57,7 @@ contains
     end if
     do while (step < 4)
       step = step + 1
+      if (rank == 0 .and. habit == 'mumbles') write (unit, '(a)', advance='no') ''
       call MPIX_Checkpoint_commit()
       if (step == 3 .and. rank == 1 .and. .not. is_spare) call kill(getpid(), 9)
       call MPI_Barrier(MPI_COMM_WORLD)

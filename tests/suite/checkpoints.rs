@@ -435,6 +435,33 @@ fn a_job_that_finalizes_when_asked_to_end_can_be_resumed() {
 }
 
 #[test]
+fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
+    let (program, shoal) = (Program::test("last_words"), built("prefix/bin/shoal", "make"));
+    let (shoal, cluster) = (
+        format!("env SHOAL_CHECKPOINT_DIR='sa ved' {}", shoal.display()),
+        repository().join("tests/slurm/cluster.sh"),
+    );
+    let by_timeout = format!("! {shoal} run -n 2 --timeout 15s -- sh -c 'trap : TERM; LAUNCHER=$$ $0; true'");
+    let to_tasks = format!(
+        "{} salloc --quiet -n 2 {shoal} srun sh -c 'kill $PPID; LAUNCHER=$$ exec $0'",
+        cluster.display()
+    );
+    for launch in [by_timeout, to_tasks] {
+        Site::new().shell(&format!("{launch} {} && ls 'sa ved'/run-*/*/confirmed", program.path().display()));
+    }
+}
+
+#[test]
+fn a_users_file_makes_no_failed_job_lose_its_checkpoint() {
+    let (site, job) = (Site::new(), job_of_last_words(""));
+    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/run-* && touch note"));
+    site.shell(&format!("! SHOAL_RESUME=on ENDING=fail {job}"));
+    site.shell(&format!(
+        "SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && {job} && ls */run-*/note"
+    ));
+}
+
+#[test]
 fn a_commit_refuses_an_array_that_move_alloc_has_freed() {
     let run = |name, flags| {
         let program = Program::fortran(name, &format!("-cpp {flags} tests/programs/grow.f90"));

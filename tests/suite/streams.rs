@@ -322,3 +322,8 @@ fn the_commit_of_a_rank_that_was_left_out_returns_that_fault() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_commit_and_close");
     assert!(run.stderr.contains("the commit has returned a fault"), "{run}");
 }
+
+#[test]
+fn a_write_of_no_characters_is_no_read() {
+    assert_eq!(run_habit("mumbles readwrite formatted sequential").value("level"), "1");
+}

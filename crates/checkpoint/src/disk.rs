@@ -255,14 +255,10 @@ impl Disk {
     /// Hides the run from later programs, and has it removed. Shoal's launchers do that only if the job succeeds.
     pub fn retire_run(&self, run: u64) -> Result {
         if self.has_users_files(run)? {
-            return self.remove_run(run);
+            let mut folders = self.labels(run)?.into_iter().map(|label| self.folder(label));
+            return folders.try_for_each(|folder| retire(&folder, &folder.with_extension("finished")));
         }
-        let (folder, hidden) = (self.run_folder(run), self.retired_folder(run));
-        let retired = fs::rename(&folder, &hidden).and_then(|()| sync(&self.0)).and_then(|()| {
-            let is_taken = shoal::progress::ending::bequeath(&hidden, &run_name(run).to_string_lossy());
-            if is_taken { Ok(()) } else { fs::remove_dir_all(&hidden) }
-        });
-        ignoring(io::ErrorKind::NotFound, retired).map_err(cannot("remove", &folder))
+        retire(&self.run_folder(run), &self.retired_folder(run))
     }
 
     fn retired_folder(&self, run: u64) -> PathBuf {
@@ -343,6 +339,15 @@ fn parse_label(run: u64, name: &str) -> Option<Label> {
     let [number, ranks, pass] = *name.split('-').collect::<Vec<_>>() else { return None };
     let pass = u64::from_str_radix(pass, 16).ok()?;
     Some(Label { run, number: number.parse().ok()?, ranks: ranks.parse().ok()?, pass })
+}
+
+/// The two paths differ only in their last names.
+fn retire(folder: &Path, hidden: &Path) -> Result {
+    let retired = fs::rename(folder, hidden).and_then(|()| sync(&folder.with_file_name(""))).and_then(|()| {
+        let name = folder.file_name().unwrap_or_default().to_string_lossy();
+        if shoal::progress::ending::bequeath(hidden, &name) { Ok(()) } else { fs::remove_dir_all(hidden) }
+    });
+    ignoring(io::ErrorKind::NotFound, retired).map_err(cannot("remove", folder))
 }
 
 pub fn run_name(run: u64) -> OsString {

@@ -17,12 +17,14 @@ const HAS_POSITION: c_int = 1 << 18;
 const HAS_MORE_FLAGS: c_int = 1 << 31;
 const MORE_HAS_SHARE: c_int = 1 << 9;
 const OPEN_HAS_FILE: c_int = 1 << 8;
+const READ_IS_LIST_DIRECTED: c_int = 1 << 7;
 const READ_HAS_SIZE: c_int = 1 << 10;
 const READ_HAS_FORMAT: c_int = 1 << 12;
 const READ_HAS_ADVANCE: c_int = 1 << 13;
 const READ_HAS_POSITION: c_int = 1 << 17;
 const FIRST_NEW_UNIT: c_int = -10;
 const INPUT_UNIT: c_int = 5;
+const OPTION_CONFLICT: c_int = 5001;
 const NO_UNIT: c_int = -1;
 
 /// `st_parameter_common`, which is part of libgfortran's ABI. A statement reads only those further fields that its flags name.
@@ -222,16 +224,30 @@ impl Runtime {
         has_size: bool,
         act: impl FnOnce(*mut UnitRecord) -> T,
     ) -> Option<T> {
+        self.refused_read(unit, if has_size { READ_HAS_SIZE } else { 0 }, "no", act).map(|(result, _)| result)
+    }
+
+    /// Whether a sequential unit refuses every read. Otherwise the form that fits it would get as far as the bad `ADVANCE=`.
+    pub fn is_after_end(self, unit: c_int) -> bool {
+        [0, READ_IS_LIST_DIRECTED]
+            .into_iter()
+            .all(|form| self.refused_read(unit, form, "?", drop) == Some(((), OPTION_CONFLICT)))
+    }
+
+    /// Also returns the statement's first error.
+    fn refused_read<T>(
+        self,
+        unit: c_int,
+        flags: c_int,
+        advance: &str,
+        act: impl FnOnce(*mut UnitRecord) -> T,
+    ) -> Option<(T, c_int)> {
         let [begin, end] = self.read?;
-        let (mut iostat, mut size, advance) = (0, 0, "no");
+        let (mut iostat, mut size) = (0, 0);
         // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
         unsafe {
             let mut parameters = ReadParameters {
-                common: Common::new(
-                    READ_HAS_ADVANCE | if has_size { READ_HAS_SIZE } else { 0 },
-                    unit,
-                    &mut iostat,
-                ),
+                common: Common::new(READ_HAS_ADVANCE | flags, unit, &mut iostat),
                 size: &mut size,
                 advance_bytes: advance.len(),
                 advance: advance.as_ptr(),
@@ -241,7 +257,7 @@ impl Runtime {
             let record = parameters.unit_record;
             let result = (!record.is_null() && (*record).number == unit).then(|| act(record));
             end(&mut parameters);
-            result
+            Some((result?, iostat))
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) struct UnitWatch {
     table: Table,
     original: &'static Table,
     first_use: AtomicU8,
-    /// Only for sequential access. No other refuses a read after the end, and `POS=` lowers the flag before it seeks.
+    /// Only for a unit that stands after its end. Elsewhere a valid `WRITE` of nothing, or a `POS=`, could lower it.
     size_flag: Option<&'static AtomicU8>,
     runtime: Runtime,
     unit: c_int,
@@ -48,7 +48,7 @@ pub(crate) struct UnitWatch {
 impl UnitWatch {
     /// The unit must hold nothing that it has read ahead, as after `FTELL`. `None` if the runtime is not built as expected.
     pub fn set(runtime: Runtime, unit: c_int) -> Option<&'static Self> {
-        let is_sequential = runtime.is_sequential(unit);
+        let refuses_reads = runtime.is_sequential(unit) && runtime.is_after_end(unit);
         // SAFETY: the record is from `calloc` and locked. Its flag is not looked at once the unit has been closed.
         unsafe {
             let copy = |record: *mut UnitRecord| {
@@ -67,7 +67,7 @@ impl UnitWatch {
                     table: Table { read, write, seek, close, ..*original },
                     original,
                     first_use: AtomicU8::new(UNUSED),
-                    size_flag: is_sequential
+                    size_flag: refuses_reads
                         .then(|| AtomicU8::from_ptr(record.cast::<u8>().add(flag_offset))),
                     runtime,
                     unit,

@@ -522,7 +522,8 @@ impl<'job> Supervisor<'job> {
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
             Statement::Bequeathed(relic) => {
-                self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
+                let is_after_request = self.request_to_end.is_some() || self.curfew.is_some();
+                self.relics.push(Relic { is_after_request, ..relic })
             }
             Statement::Started => {}
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),

@@ -211,7 +211,8 @@ impl Step {
                 ledger.excuse(&excused);
             }
             Record::Said(Statement::Bequeathed(relic)) => {
-                self.relics.push(Relic { is_after_request: self.request_to_end.is_some(), ..relic })
+                let is_after_request = relic.is_after_request || self.request_to_end.is_some();
+                self.relics.push(Relic { is_after_request, ..relic })
             }
             Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),

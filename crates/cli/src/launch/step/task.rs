@@ -21,7 +21,8 @@ use crate::launch::family::Process;
 use crate::launch::limits::{FIRST_UNSCRIPTED_FILE, LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
 use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
-use crate::launch::wire::{Ending, Stream};
+use crate::launch::signals::is_request_to_end_pending;
+use crate::launch::wire::{Ending, Statement, Stream};
 
 /// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
 pub fn run_task(program: &Program, command: Command) -> ! {
@@ -86,6 +87,11 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
         }
         for request in session.serve(&mut server, &mut pipes.chunk) {
             match request {
+                // Slurm may signal the tasks and not the launcher.
+                Request::Note(Statement::Bequeathed(mut relic)) => {
+                    relic.is_after_request = is_request_to_end_pending();
+                    Record::Said(Statement::Bequeathed(relic)).send()
+                }
                 Request::Note(statement) => Record::Said(statement).send(),
                 Request::Barrier => Record::Starts.send(),
                 // Slurm has no way back from the launcher to a task.
