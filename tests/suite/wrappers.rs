@@ -70,6 +70,13 @@ fn a_wrapper_that_keeps_starting_its_program_again_holds_up_no_job() {
 }
 
 #[test]
+fn nor_does_it_under_slurm() {
+    let (job, _folder) = scripted(r#"until "$@"; do sleep 1; done"#);
+    let command = "salloc --nodes=4 build/prefix/bin/mpiexec --timeout 90 -n 4";
+    assert_recovered(&job.env("SHOAL_SPARES", "1").run_under_slurm(command));
+}
+
+#[test]
 fn a_second_program_is_refused_at_once_under_hydra_and_slurm() {
     let (job, _folder) = scripted(r#"trap : USR1; "$@" && "$@""#);
     let job = job.env("VICTIMS", "0").env("SHOAL_STARTUP_DEADLINE", "60s");

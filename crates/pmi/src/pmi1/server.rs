@@ -30,6 +30,8 @@ pub enum Action {
     Withdraw,
     /// [`Status::Starting`](super::Status::Starting). Like every status, it gets no reply.
     Starting,
+    /// [`Status::Calling`](super::Status::Calling).
+    Calling,
     /// [`Status::Joined`](super::Status::Joined).
     Joined(usize),
     /// [`Status::Started`](super::Status::Started).
@@ -126,6 +128,7 @@ impl Server {
                 return Some(Action::Bequeath(path, request.field("name")?.into()));
             }
             "withdraw" => return Some(Action::Withdraw),
+            "calling" => return Some(Action::Calling),
             "starting" => return Some(Action::Starting),
             "started" => return Some(Action::Started),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),

@@ -15,6 +15,8 @@ use crate::limits::{LISTED_BYTES, REQUEST_RUNS};
 /// One thing that a rank can tell. Processes are given by their numbers in the job, in ascending order.
 #[derive(Clone, Copy, Debug)]
 pub enum Status<'a> {
+    /// It is about to call its launcher, which may never answer a task's second program.
+    Calling,
     /// It has begun start-up, and so waits for every other rank. Only for a launcher that does not serve PMI itself.
     Starting,
     /// It waits for no other rank's start-up any more.
@@ -81,6 +83,7 @@ impl StatusChannel {
     /// Awaits no reply. A launcher that has gone need not know.
     pub fn tell(&mut self, status: Status) {
         match status {
+            Status::Calling => self.0.notify("calling"),
             Status::Starting => self.0.notify("starting"),
             Status::Started => self.0.notify("started"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),

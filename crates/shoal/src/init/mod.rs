@@ -130,6 +130,9 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     if settings.spares > 0 || settings.join_directory.is_some() {
         program::note_libraries();
     }
+    if let Some(mut channel) = std::env::var_os("SLURM_STEP_ID").and_then(|_| StatusChannel::from_env()) {
+        channel.tell(shoal_pmi::pmi1::Status::Calling);
+    }
     let mut pmi = launcher::find(deadline)?;
     if pmi.is_none() && settings.join_directory.is_some() {
         pmi = launcher::find_for_sole_task(deadline);

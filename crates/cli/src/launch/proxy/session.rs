@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
+use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
-use rustix::process::Pid;
+use rustix::process::{Pid, test_kill_process};
 use shoal_pmi::pmi1::{Action, Loss, Server};
 
 use super::retries::Retries;
@@ -24,6 +25,8 @@ pub struct Session {
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
     retries: Retries,
+    /// Whether an MPI program has begun since a wrapped one ended.
+    has_later_program: bool,
     has_finalized: bool,
     /// The process that was started for the rank.
     outermost: Option<Pid>,
@@ -60,6 +63,7 @@ impl Session {
             unread: Vec::new(),
             is_taken: false,
             retries: Retries::default(),
+            has_later_program: false,
             has_finalized: false,
             outermost: None,
             wrapped: None,
@@ -79,6 +83,15 @@ impl Session {
 
     pub fn wrapped(&self) -> Option<Pid> {
         self.wrapped.as_ref().map(|it| it.pid)
+    }
+
+    fn has_wrapped_ended(&self) -> bool {
+        self.wrapped().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
+    }
+
+    /// Whether the program has ended, and its wrapper has not tried another.
+    pub fn has_only_wrapper(&self) -> bool {
+        self.has_wrapped_ended() && !self.has_later_program
     }
 
     fn hidden_failure(&self) -> Option<u8> {
@@ -165,6 +178,7 @@ impl Session {
                     };
                     requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
                 }
+                Action::Calling => self.has_later_program |= self.has_wrapped_ended(),
                 Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {
                     (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, test_kill_process, wait};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
+use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
 use shoal_os::process::with_signals_blocked;
 use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
@@ -71,7 +71,7 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
             if ![child].into_iter().chain(session.wrapped()).filter_map(Process::find).any(|it| it.is_stopped)
             {
                 Record::Runs.send();
-                if session.wrapped().is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH)) {
+                if session.has_only_wrapper() {
                     Record::WrapperRunsOn.send();
                 }
             }
