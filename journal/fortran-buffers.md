@@ -140,9 +140,20 @@ The whole matrix has 338,712 cells, and at 0.75 s each would take 70 hours of pr
 
 All of the last column were [built with flags by hand](bugs/flags-by-hand.md), before arrays of strings were refused there.
 
+That sample, by then of 8,561 cells, was run again in a shuffled order with the plug-in of 55efb2f0. None failed, and all of the last column were again built with flags by hand:
+
+| gfortran | Cells run | Right | Refused | gfortran crashes | Wrong or crashed |
+|---|---|---|---|---|---|
+| 12.2 | 8,561 | 5,505 | 2,729 | 122 | 205 |
+| 16.2 | 7,789, until time ran out | 5,017 | 2,621 | 0 | 151 |
+
+Both runs met every pair of binding, call, flags and build. They met 89% and 88% of the pairs of form and flags, and 87% and 85% of those of form and build.
+The library was 55efb2f0's, or 05d0de2f's for a third of the first row. The comparison with 831c106 and 8e622f71 was not repeated.
+
 ### Other programs
 
 `make solver-tests` passes as a whole: 40 tests of Global Arrays, 70 of ScaLAPACK and 8 runs of MUMPS. In an earlier run, at low priority on four cores that other work had filled, five of the 40 ran past their limit of 120 s.
+The same tests all passed again with 55efb2f0.
 
 - Global Arrays passes 40 of 45 tests, one of them only on a single node. [The other five](../tests/upstream/excused.txt) fail under MPICH 5.0.2 too. It is built with [its default of wide integers](bugs/global-arrays-needs-narrow-integers.md).
 - ScaLAPACK passed 68 of 70. Under MPICH those two passed, and `xdlu` failed in the same way. Both pass once four of its routines get `-finit-real=zero`, so it is now built with that.
