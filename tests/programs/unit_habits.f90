@@ -10,6 +10,7 @@
 !   sips     reads one source in each pass
 !   discards opens a unit on /dev/null in each pass, and unit 6 on a file
 !   mumbles  reads one source at step 0, and writes no characters in each step
+!   namelist looks for a namelist in each pass
 module habits
   use mpi_f08
   implicit none
@@ -29,8 +30,10 @@ contains
 
   integer function total()
     integer :: source, status
+    namelist /options/ source
     total = 0
-    do
+    if (habit == 'namelist') read (unit, nml=options, iostat=status)
+    do while (habit /= 'namelist')
       if (form == 'unformatted') read (unit, iostat=status) source
       if (form /= 'unformatted') read (unit, *, iostat=status) source
       if (status == 0) total = total + source

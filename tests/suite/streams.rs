@@ -273,12 +273,13 @@ fn a_watched_unit_may_be_closed_or_appended_to() {
 
 #[test]
 fn a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it() {
-    assert_failed(&run_habit("sips < <(cat sources)"), "a read has found nothing");
+    assert_failed(&run_habit("sips < <(seq 500)"), "a read has found nothing");
 }
 
 #[test]
 fn each_pass_may_read_a_pipe_that_was_empty_from_the_start() {
     assert_eq!(run_habit("sips < <(true)").value("level"), "0");
+    assert_eq!(run_habit("namelist < <(true)").value("level"), "0");
 }
 
 #[test]

@@ -286,7 +286,7 @@ impl Runtime {
         self.ask(unit, HAS_ACCESS, 0) == *b"SEQUEN"
     }
 
-    pub fn has_input_ended(self) -> bool {
+    fn has_input_ended(self) -> bool {
         // SAFETY: no unit of that number is left over from internal I/O.
         self.descriptor_of
             .is_some_and(|descriptor_of| unsafe { descriptor_of(&INPUT_UNIT) } == libc::STDIN_FILENO)

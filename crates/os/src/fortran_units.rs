@@ -46,10 +46,6 @@ impl Units {
         self.unit_of(file).map_or(Ok(()), |(runtime, unit)| runtime.flush(unit))
     }
 
-    pub(crate) fn has_input_ended(&self) -> bool {
-        self.0.iter().any(|runtime| runtime.has_input_ended())
-    }
-
     /// Has unit 5 forget that it has met the end of standard input, if so. Before that, rewinding would lose what it has buffered.
     pub(crate) fn rewind_input(&self) {
         self.0.iter().for_each(|runtime| runtime.rewind_input());

@@ -143,13 +143,8 @@ impl Gauge {
     }
 
     fn has_moved_to(&self, now: &Self) -> bool {
-        let has_fortran_found_more = || {
-            (now.offset != self.offset && now.buffer.flags & HAS_ENDED == 0)
-                && Units::find().is_some_and(|units| !units.has_input_ended())
-        };
-        now.inode == self.inode
-            && now != self
-            && (!self.is_closed || !self.is_empty() || has_fortran_found_more())
+        let was_used_up = self.is_closed && self.is_empty();
+        !was_used_up && now.inode == self.inode && now != self
     }
 }
 
