@@ -4,6 +4,22 @@ Measured against the release 8e622f71, in five alternating runs on an idle virtu
 The job had 4 emulated nodes of 4 ranks, with unlimited links. Each figure is the median of the runs' mean times, with their range.
 The first three rows are from `shoal bench main --layout 4x4 --steps 50000`. The others repeat one call inside the resilient loop, as [safety.c](../bench/safety.c) does.
 
+## At a51459e4
+
+These are four runs of each.
+
+| Work | Release | With the fixes |
+|---|--:|--:|
+| An 8-byte allreduce (us) | 15.3 (14.1 to 16.1) | 16.2 (14.7 to 16.6) |
+| The same beside a transpose (us) | 153 (147 to 162) | 162 (156 to 170) |
+| A transpose of 48 MiB (ms) | 56.3 (55.6 to 59.9) | 56.7 (54.5 to 61.6) |
+| `MPIX_Comm_agree` (ms) | 0.13 (0.13 to 0.14) | 2.91 (2.90 to 2.98) |
+| A commit of 1 MiB, with no file open (ms) | 2.79 (2.21 to 2.99) | 3.13 (2.90 to 3.30) |
+| Opening a file, writing 64 bytes a rank and closing it (ms) | 3.37 (3.04 to 4.34) | 3.44 (3.27 to 3.80) |
+| One round of a flood, in which 15 ranks send 64 bytes to one (us) | 16.6 (14.0 to 19.2) | 16.1 (12.7 to 16.4) |
+
+Only the agreement's ranges are apart. The median of a commit is 12% worse, and those of the allreduce 6%.
+
 ## At 3d3123d2
 
 The host was busy: the cores waited 2 to 11 s in all for it in a run of about 7 s.

@@ -6,7 +6,7 @@ A lead of a model that wrote none of the code, reproduced by the author of the f
 
 **Cause.** A job that finalizes with success was taken to have finished its work.
 
-**Fix.** Shoal's launchers keep the checkpoint if they had passed on a request to end, and say so.
+**Fix.** Shoal's launchers keep the checkpoint if they had passed on a request to end.
 
 **Test.** `a_job_that_finalizes_when_asked_to_end_can_be_resumed` in [checkpoints.rs](../../tests/suite/checkpoints.rs), seen to fail without the fix.
 

@@ -45,6 +45,12 @@ impl Site {
         site
     }
 
+    fn resume_twice(&self) {
+        for stop in [4, 6] {
+            assert_failed(&self.run(&format!("SHOAL_RESUME=on STOP={stop}"), "plain"), "MPI_Abort");
+        }
+    }
+
     fn resume_with_another_build(&self, settings: &str, model: &str) -> Run {
         let program = Program::test("rollback");
         let rebuilt = self.path("").join(program.path().file_name().unwrap());
@@ -392,14 +398,25 @@ fn a_copy_beside_a_checkpoint_is_never_removed() {
 }
 
 #[test]
-fn the_newest_checkpoint_of_a_chain_is_resumed_though_a_backup_brings_back_its_first() {
+fn the_newest_checkpoint_of_a_chain_is_resumed_though_a_lock_has_kept_its_first() {
+    let site = Site::stopped("", "plain");
+    let first = site.path("saved").read_dir().unwrap().next().unwrap().unwrap().path();
+    let lock = fs::File::open(first.join("job")).unwrap();
+    lock.lock_shared().unwrap();
+    site.resume_twice();
+    lock.unlock().unwrap();
+    site.assert_resumes("plain", "6");
+}
+
+#[test]
+fn a_backup_that_is_put_beside_a_later_run_is_named_and_kept() {
     let site = Site::stopped("", "plain");
     site.shell("cp -a saved backup");
-    for stop in [4, 6] {
-        assert_failed(&site.run(&format!("SHOAL_RESUME=on STOP={stop}"), "plain"), "MPI_Abort");
-    }
+    site.resume_twice();
     site.shell("cp -a backup/. saved");
-    site.assert_resumes("plain", "6");
+    let first = site.path("backup").read_dir().unwrap().next().unwrap().unwrap().file_name();
+    assert_failed(&site.run("SHOAL_RESUME=on", "plain"), first.to_str().unwrap());
+    site.shell(&format!("diff -r backup/{0} saved/{0}", first.display()));
 }
 
 fn job_of_last_words(wrapper: &str) -> String {
@@ -432,6 +449,15 @@ fn a_job_that_finalizes_when_asked_to_end_can_be_resumed() {
     let (site, job) = (Site::new(), job_of_last_words(""));
     site.shell(&format!("exec env LAUNCHER=$$ {job}"));
     site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && rmdir 'sa ved'"));
+}
+
+#[test]
+fn a_job_that_was_asked_to_end_can_be_resumed_though_its_launcher_was_then_killed() {
+    let (site, killing) =
+        (Site::new(), job_of_last_words("sh -c 'trap : TERM; $0; sleep 2; kill -KILL $LAUNCHER'"));
+    fs::write(site.path("first"), format!("exec env LAUNCHER=$$ {killing}")).unwrap();
+    site.shell("sh first; [ $? = 137 ]");
+    site.shell(&format!("SHOAL_RESUME=on {} 2> errors && grep -x resumed errors", job_of_last_words("")));
 }
 
 #[test]

@@ -159,8 +159,11 @@ fn a_suspension_reaches_nodes_that_have_joined() {
     sleep(Duration::from_secs(2));
     shoal("suspend-timeouts 1h", &job);
     shoal("suspend-timeouts 0s", &job);
-    let newest = output(Command::new("pgrep").args(["--newest", "--parent", &proxy_of(&job)]));
+    let newest = output(Command::new("pgrep").args(["--newest", "--parent", &proxy_of(&job), "troubles"]));
     kill_process(Pid::from_raw(newest.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    // Its threads answer until one of them has had a core for the signal.
+    let states = || output(Command::new("ps").args(["-L", "-o", "state=", "-p", newest.trim()]));
+    while states().lines().any(|state| state != "T") {}
     let mut again = Command::new(built("prefix/bin/shoal", "make"));
     let again = again.args(["suspend-timeouts", "1h", &job.pid().to_string()]).output().unwrap();
     assert!(String::from_utf8_lossy(&again.stderr).contains("node3 does not answer"), "{again:?}");

@@ -70,6 +70,12 @@ fn a_wrapper_that_keeps_starting_its_program_again_holds_up_no_job() {
 }
 
 #[test]
+fn nor_does_one_that_tries_again_with_other_arguments() {
+    let (job, _folder) = scripted(r#""$@" || until "$@" --restart; do sleep 1; done"#);
+    assert_recovered(&job.env("SIGNAL", "19").options("--spares 1 --timeout 120").run());
+}
+
+#[test]
 fn nor_does_it_under_slurm() {
     let (job, _folder) = scripted(r#"until "$@"; do sleep 1; done"#);
     let command = "salloc --nodes=4 build/prefix/bin/mpiexec --timeout 90 -n 4";

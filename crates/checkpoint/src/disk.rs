@@ -40,7 +40,7 @@ pub struct Record {
     pub batch_job: Option<String>,
     /// The checkpoint of an earlier job from which this one has started.
     pub origin: Option<Label>,
-    /// The origins of the jobs before it, oldest first.
+    /// The origins of the jobs before it whose runs were still there as it began, oldest first.
     pub ancestors: Vec<Label>,
 }
 

@@ -77,10 +77,12 @@ impl Run {
 
     fn ancestors(&self) -> Result<Vec<Label>> {
         let Some(origin) = self.origin else { return Ok(Vec::new()) };
-        Ok(match self.disk.record(self.id)? {
-            Some(own) => own.ancestors,
-            None => self.disk.record(origin.run)?.map(Record::lineage).unwrap_or_default(),
-        })
+        if let Some(own) = self.disk.record(self.id)? {
+            return Ok(own.ancestors);
+        }
+        // One that is gone can only come back from a backup, and is then the user's.
+        let (lineage, runs) = (self.disk.record(origin.run)?.map(Record::lineage), self.disk.runs()?);
+        Ok(lineage.into_iter().flatten().filter(|label| runs.contains(&label.run)).collect())
     }
 
     /// The latest checkpoint up to `ceiling` that this job has written or started from, and all folders that are later.

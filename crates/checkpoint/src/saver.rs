@@ -383,7 +383,8 @@ impl Saver {
             let error = match first_absent {
                 Some(absent) => error.filter(|_| absent == rank),
                 None if !shoal::progress::ending::await_output() => {
-                    Some(Error::Final(ErrorKind::Io, format!("the output of rank {rank} may be lost")))
+                    let reason = "it was asked to end, or its output may be lost";
+                    (rank == 0).then(|| Error::Final(ErrorKind::Io, reason.into()))
                 }
                 None => run.disk.sign_out(label, rank).then(|| run.remove().err()).flatten(),
             };

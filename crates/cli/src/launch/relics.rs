@@ -15,8 +15,6 @@ pub struct Relic {
     pub former_name: String,
     /// The program ran under a wrapper, so a failure may be that of a later one.
     pub is_wrapped: bool,
-    /// The job had been asked to end, so the program may have stopped short.
-    pub is_after_request: bool,
 }
 
 impl Relic {
@@ -24,11 +22,10 @@ impl Relic {
     pub fn settle(self, status: u8, has_loss: bool) {
         let path = std::path::Path::new(&self.path);
         let home = path.with_file_name(self.former_name);
-        let is_kept = self.is_after_request || has_loss || status != 0 && !self.is_wrapped;
+        let is_kept = has_loss || status != 0 && !self.is_wrapped;
         match if is_kept { fs::rename(path, &home) } else { fs::remove_dir_all(path) } {
             Ok(()) if is_kept => {
-                let fate = if self.is_after_request { "was asked to end" } else { "has failed" };
-                say(format_args!("the job {fate}, so its checkpoint stays in {}", home.display()))
+                say(format_args!("the job has failed, so its checkpoint stays in {}", home.display()))
             }
             // If it is gone, a later job has removed it.
             Err(error) if error.kind() != io::ErrorKind::NotFound => {

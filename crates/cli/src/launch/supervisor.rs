@@ -444,7 +444,9 @@ impl<'job> Supervisor<'job> {
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
             Event::ReceiptDue(node) => {
-                self.proxies.order(node, &Order::Receipt { is_whole: self.loss.is_none() })
+                // A program that was asked to end may have stopped short.
+                let is_whole = self.loss.is_none() && self.request_to_end.is_none() && self.curfew.is_none();
+                self.proxies.order(node, &Order::Receipt { is_whole })
             }
             Event::Flushed => {}
             Event::Left { is_orderly } => {
@@ -523,10 +525,7 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
-            Statement::Bequeathed(relic) => {
-                let is_after_request = self.request_to_end.is_some() || self.curfew.is_some();
-                self.relics.push(Relic { is_after_request, ..relic })
-            }
+            Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::Started => {}
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)

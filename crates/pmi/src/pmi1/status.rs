@@ -103,7 +103,8 @@ impl StatusChannel {
         }
     }
 
-    /// Waits until the launcher has written the lines that this rank has printed. Returns whether it has lost none of the job's.
+    /// Waits until the launcher has written the lines that this rank has printed. Returns whether it has lost none of the job's,
+    /// and has not asked the job to end.
     pub fn await_output(&mut self) -> bool {
         self.0.await_receipt("flush").is_ok()
     }

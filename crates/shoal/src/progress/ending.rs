@@ -124,7 +124,7 @@ pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, proc
     exit::watch(on_exit, on_fatal_signal);
 }
 
-/// False if a launcher of Shoal's has lost some of the job's output, or cannot vouch for this process's in time.
+/// False if a launcher of Shoal's has asked the job to end, has lost some of its output, or cannot vouch for this process's in time.
 pub fn await_output() -> bool {
     let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref());
     channel.is_none_or(|channel| channel.lock().is_ok_and(|mut channel| channel.await_output()))

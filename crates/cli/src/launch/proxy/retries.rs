@@ -2,6 +2,7 @@
 //!
 //! No process may step into the place of one that has failed, so such a wrapper would never end.
 
+use std::collections::HashMap;
 use std::fs;
 use std::time::Instant;
 
@@ -9,25 +10,15 @@ use rustix::process::Pid;
 
 use crate::launch::limits::{FUTILE_STARTS, STRANDED};
 
+/// For each command line, when it was first refused, and how often it has been.
 #[derive(Default)]
-pub struct Retries {
-    /// The command line of the process that took the rank's place.
-    command: Option<Vec<u8>>,
-    /// When that command was first refused, and how often it has been.
-    refusals: Option<(Instant, usize)>,
-}
+pub struct Retries(HashMap<Vec<u8>, (Instant, usize)>);
 
 impl Retries {
-    pub fn of(holder: Option<Pid>) -> Self {
-        Self { command: holder.and_then(command_of), refusals: None }
-    }
-
-    /// Returns whether the wrapper has now tried for too long. Other commands do not count, since those may be saving files.
+    /// Returns whether the wrapper has now tried for too long. Only repeats count, since other commands may be saving files.
     pub fn note_refusal(&mut self, refused: Option<Pid>) -> bool {
-        if self.command.is_none() || refused.and_then(command_of) != self.command {
-            return false;
-        }
-        let (first, count) = self.refusals.get_or_insert((Instant::now(), 0));
+        let Some(command) = refused.and_then(command_of) else { return false };
+        let (first, count) = self.0.entry(command).or_insert((Instant::now(), 0));
         *count += 1;
         *count >= FUTILE_STARTS && first.elapsed() >= STRANDED
     }

@@ -150,7 +150,7 @@ impl Session {
                     ));
                 }
                 Action::Init => {
-                    (self.is_taken, self.retries) = (true, Retries::of(sender));
+                    (self.is_taken, self.retries) = (true, Retries::default());
                     self.reply(Server::WELCOME);
                     requests.extend(sender.map(Request::Init));
                 }
@@ -170,12 +170,7 @@ impl Session {
                     // A rank in a container may have other paths.
                     let is_seen = path.exists();
                     self.give_receipt(is_seen);
-                    let relic = Relic {
-                        path: path.into(),
-                        former_name,
-                        is_wrapped: self.wrapped.is_some(),
-                        is_after_request: false,
-                    };
+                    let relic = Relic { path: path.into(), former_name, is_wrapped: self.wrapped.is_some() };
                     requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
                 }
                 Action::Calling => self.has_later_program |= self.has_wrapped_ended(),

@@ -210,10 +210,7 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
-            Record::Said(Statement::Bequeathed(relic)) => {
-                let is_after_request = relic.is_after_request || self.request_to_end.is_some();
-                self.relics.push(Relic { is_after_request, ..relic })
-            }
+            Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
             Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),

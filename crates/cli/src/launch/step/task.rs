@@ -22,7 +22,7 @@ use crate::launch::limits::{FIRST_UNSCRIPTED_FILE, LINGER, READ_BYTES, TASK_BEAT
 use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
 use crate::launch::signals::is_request_to_end_pending;
-use crate::launch::wire::{Ending, Statement, Stream};
+use crate::launch::wire::{Ending, Stream};
 
 /// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
 pub fn run_task(program: &Program, command: Command) -> ! {
@@ -87,15 +87,10 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
         }
         for request in session.serve(&mut server, &mut pipes.chunk) {
             match request {
-                // Slurm may signal the tasks and not the launcher.
-                Request::Note(Statement::Bequeathed(mut relic)) => {
-                    relic.is_after_request = is_request_to_end_pending();
-                    Record::Said(Statement::Bequeathed(relic)).send()
-                }
                 Request::Note(statement) => Record::Said(statement).send(),
                 Request::Barrier => Record::Starts.send(),
                 // Slurm has no way back from the launcher to a task.
-                Request::Flush => session.give_receipt(true),
+                Request::Flush => session.give_receipt(!is_request_to_end_pending()),
                 Request::Init(_) | Request::KeepsRetrying | Request::Unknown(_) => {}
             }
         }
