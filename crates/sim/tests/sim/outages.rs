@@ -384,10 +384,11 @@ fn without_a_shrink_a_rank_that_frees_what_another_has_agreed_on_is_out_soon_or_
 }
 
 #[test]
-fn it_is_out_before_it_can_make_another_call() {
-    give_up_an_agree(false, async |caller, team, _| {
+fn it_is_out_before_another_agree_can_end() {
+    give_up_an_agree(false, async |caller, team, world| {
         caller.compute(30 * SECOND - caller.now()).await;
         caller.with(|engine| engine.free(team));
+        _ = caller.run(|engine| engine.agree(world, 1)).await;
     });
 }
 
