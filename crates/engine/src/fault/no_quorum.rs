@@ -22,6 +22,9 @@ use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Reque
 /// The flag of a member that enters a shrink or a rebuild without the result of the agree before it.
 const SKIPPED_AGREE: u32 = 1 << 31;
 
+/// Stands for the shares of a member that has taken one back. No sum with it is 0.
+const SPOILT_SHARES: i64 = 0x61c8_8646_80b5_83eb;
+
 /// An agreement whose call has failed for want of a quorum.
 #[derive(Clone, Copy)]
 pub(crate) struct Unclaimed {
@@ -127,7 +130,7 @@ impl<F: Fabric> Engine<F> {
             return Some(self.failed_request(id, out_of_step(purpose)));
         }
         let index = self.unclaimed.iter().position(|it| it.comm == id && !it.is_superseded)?;
-        let Unclaimed { purpose: open, request, .. } = self.unclaimed[index];
+        let Unclaimed { purpose: open, request, witness, .. } = self.unclaimed[index];
         // It has failed for all, so each member's next call begins a new one.
         if has_no_quorum(&self.worker.requests, request) {
             self.unclaimed.remove(index);
@@ -138,6 +141,15 @@ impl<F: Fabric> Engine<F> {
             let reason =
                 format!("a {} of this group had no quorum, and must be called again first", open.name());
             return Some(self.failed_request(id, Error::new(ErrorKind::Mismatch, purpose.name(), &reason)));
+        }
+        match witness {
+            Witness::None => {}
+            Witness::Asked(key) => self.take_back_shares(key),
+            // The other members know that nobody has its result.
+            Witness::Cleared => {
+                self.abandon_agreement_of(id);
+                return None;
+            }
         }
         let request = self.unclaimed.remove(index).request;
         self.with_comm(id, |comm, worker| {
@@ -170,7 +182,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The program has freed the communicator, so it will claim no agreement of it.
+    /// The program will claim no agreement that this communicator has now, as when it has freed that.
     pub(crate) fn abandon_agreement_of(&mut self, id: CommId) {
         self.abandon_agreements(id, |it| it.comm == id);
         self.judge_abandoned_agreements();
@@ -234,7 +246,22 @@ impl<F: Fabric> Engine<F> {
         shares
     }
 
+    fn take_back_shares(&mut self, key: AgreementKey) {
+        if let Some(entry) = self.worker.report.entries.iter_mut().find(|entry| entry.key == key) {
+            entry.shares = SPOILT_SHARES;
+            self.worker.publish_report();
+        }
+    }
+
     pub(super) fn hear_witness(&mut self, key: AgreementKey, decision: &Decision) {
+        let is_spoilt = |entry: &Entry| entry.key == key && entry.shares == SPOILT_SHARES;
+        if decision.shares == 0 && self.worker.report.entries.iter().any(is_spoilt) {
+            self.worker.async_events.push_back(AsyncEvent::Warning(format!(
+                "process {} leaves the job: it has called an agree again just as all had given that up",
+                self.worker.config.me
+            )));
+            return self.withdraw();
+        }
         for it in self.unclaimed.iter_mut().filter(|it| it.witness == Witness::Asked(key)) {
             it.witness = if decision.shares == 0 { Witness::Cleared } else { Witness::None };
         }

@@ -91,10 +91,7 @@ impl Polling {
         self.empty_epoch.take_if(|_| matches!(what, WindowUse::Store | WindowUse::Fetch(_)));
         match what {
             WindowUse::Sync => return self.without_news.extend(now, WINDOW_HEARTBEAT_WAIT),
-            WindowUse::OwnLock => {
-                self.empty_epoch = Some(now);
-                return false;
-            }
+            WindowUse::OwnLock => self.empty_epoch = Some(now),
             WindowUse::Completion => {
                 return self.without_access.extend(now, WINDOW_HEARTBEAT_WAIT)
                     || self.completing.extend(now, LONGEST_STORING);
@@ -183,6 +180,18 @@ mod tests {
         for calls in loops {
             assert_eq!(verdict(1, |_| calls.to_vec()), Some(1500));
             assert_eq!(verdict(1000, |_| calls.to_vec()), Some(2000));
+        }
+    }
+
+    #[test]
+    fn a_loop_that_stores_is_not_waiting_though_the_watch_begins_inside_its_epoch() {
+        let mut polling = Polling::default();
+        for now in (0..30_000).step_by(20).map(Duration::from_millis) {
+            if polling.would_unlock_fail() {
+                polling.note(Store, now);
+            }
+            assert!(!polling.note(Unlock, now), "{now:?}");
+            polling.note(OwnLock, now);
         }
     }
 

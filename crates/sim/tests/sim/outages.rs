@@ -308,6 +308,49 @@ fn a_shrink_of_the_parent_puts_a_rank_out_only_if_another_took_the_agree_that_it
     assert!(takings.get() > 0, "no agree had a result");
 }
 
+#[test]
+fn a_rank_that_goes_back_from_a_shrink_to_the_agree_clears_nobody_of_missing_it() {
+    let takings = Cell::new(0);
+    for last in [0, 1] {
+        let is_taken = Cell::new(false);
+        with_a_cut(0, 24 * SECOND, async |caller| {
+            let world = caller.world().await;
+            let team = caller.split(world, 0).await.unwrap();
+            caller.compute(if caller.me() == last { 11 } else { 5 } * SECOND / 10).await;
+            let mut agreed = caller.run(|engine| engine.agree(team, 1)).await;
+            assert!(
+                has_no_quorum(&agreed) && has_no_quorum(&caller.run(|engine| engine.shrink(world)).await)
+            );
+            while caller.me() == 0 && has_no_quorum(&agreed) && caller.now() < 24 * SECOND {
+                agreed = caller.run(|engine| engine.agree(team, 1)).await;
+                is_taken.set(agreed.is_ok());
+            }
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            caller.compute(10 * SECOND).await;
+            caller.with(|engine| engine.free(team));
+            assert_eq!(caller.with(|engine| engine.is_excluded()), is_taken.get() && caller.me() == 1);
+        });
+        takings.set(takings.get() + usize::from(is_taken.get()));
+    }
+    assert!(takings.get() > 0, "no agree had a result");
+}
+
+#[test]
+fn an_agree_after_a_shrink_has_cleared_the_last_one_is_new() {
+    for last in [0, 1] {
+        with_a_cut(0, 16 * SECOND, async |caller| {
+            let world = caller.world().await;
+            let team = caller.split(world, 0).await.unwrap();
+            caller.compute(if caller.me() == last { 11 } else { 5 } * SECOND / 10).await;
+            assert!(has_no_quorum(&caller.run(|engine| engine.agree(team, 1)).await));
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            caller.compute(10 * SECOND).await;
+            let agreed = caller.run(|engine| engine.agree(team, 2)).await;
+            assert!(matches!(agreed, Ok(Outcome::Agreed { flags: 2, .. })), "{agreed:?}");
+        });
+    }
+}
+
 /// An agree has no quorum, and rank 0 may repeat it. Each rank then runs `rest` on that communicator and the world.
 /// A rank whose peer has the result must be out afterwards. If `spares_all`, no other may be.
 fn give_up_an_agree(spares_all: bool, rest: impl AsyncFn(&Caller, CommId, CommId)) {
