@@ -16,7 +16,7 @@ and what another such model then did about them. [Older changes](eased-tests.md)
 | Machines with different commands | The old one demanded [a wrong sum](bugs/reused-job-name-mixed-two-commands.md) too, since the two cannot be told apart | It stays, with its step in the changelog |
 | Respawns' files and woken machines | They checked only the mechanism | Each also has a whole job in `joining.rs`. Those jobs fail with 8e622f71 |
 | Two outages | The same | Each also has a whole job in the simulator's `outages.rs`. Both fail with 8e622f71 |
-| `the_examples_wait_out_an_outage` | It was cut from 1,000 legs to 30 after a timeout. On a busy machine 1,000 took 172 s with no fault and 199 s with the outage, so its limit of 300 s was wrong | 1,000 legs are back, and count as hung after 1,200 s |
+| `the_examples_wait_out_an_outage` | It was cut from 1,000 legs to 30 after a timeout. On a busy machine 1,000 took 172 s with no fault and 199 s with the outage, so its limit of 300 s was wrong | The C model's 1,000 legs are back, and count as hung after 1,200 s. The Fortran and Python examples have 300 s |
 | `quick_votes.rs` | It became `votes.rs`, with the same sweep of faults. Only the speed is no longer demanded, which is [that fix's cost](bugs/quick-votes.md) | It stays |
 | `panic.c` | Nothing was deleted. Two helpers moved to `sandbox.h` | It stays |
 
@@ -78,12 +78,6 @@ They [now cut a link with no way round](bugs/no-files-hide-a-way-round.md), with
 | `the_forecast_survives_a_crash_before_its_first_checkpoint` | On a slow machine its crash at 100 ms preceded the first pass. The forecast was exact, but the model had no cause to print "stepping again" | That crash stays, in a test that takes the library's line as the evidence of a recovery. A second crash, inside the first pass, must give "stepping again from step 0" |
 | The audit's `DoctoredRecords` | The job had made no allreduce before its crash at 1 s, so there was none to doctor | A record that lacks a call must still pass the checker. Then one with a later crash is made |
 
-## The loop's tests
-
-Nobody else has checked these.
-
-- `a_spare_takes_no_late_array_back_to_an_older_checkpoint` demanded a refusal that was itself a bug. It now demands success from the disk's checkpoint, and still no value from the future.
-- `kept_records` also lets the newline of a parked stream pass for no record. It still may get no record of the file, and the job must still fail.
 ## Changes since f18eb03a
 
 A model that wrote none of these changes judged them by reading, up to 3d3123d2. `test_faults.py` and `polling.rs` are judged from 9c28e122.
@@ -117,7 +111,8 @@ A model that wrote none of these changes judged them by reading, up to 3d3123d2.
 | `count_stalls`, `storm.c`, the 10,000 steps, `status_rule.rs`, `link_tests.rs`, `arrays.py`, two tests in `spares.rs`, Global Arrays | Excuses went, or demands were added | As strict, and stricter |
 | `released.f90`, `relieved.c`, `series.c`, `lock_order.c`, `careless_pass.rs`, `outages.rs`, two cases on busy cores | New cases, or shared code | As strict: the old cases keep their demands |
 
-The ten looser rows were restored afterwards. The reader has not seen these forms.
+The ten looser rows were restored afterwards. A model that wrote none of these changes read these forms. All ten do what was demanded, and nine are rightly restored.
+The straggler's 100 ms are fair, since `status.rs` holds 5 ms. The relay is **still looser**, because `check.py` lets status 2 pass. Add a trial that accepts only 0 or 1.
 
 | Test | Now |
 |---|---|
@@ -130,3 +125,22 @@ The ten looser rows were restored afterwards. The reader has not seen these form
 | The spinning provider | The mock also spins in `fi_cq_read`, and each job must end within 45 s |
 | The stopped rank that was replaced | Rank 2 must be named as the straggler. It is 100 ms late, where the old case had 10, so that it stands out on a busy machine |
 | The launcher that has joined | Two ranks are stopped and one is killed. The launcher must end within 30 s of the job |
+
+## Changes since 1f84aeeb
+
+A model that wrote none of these changes judged them by reading, up to 14111856.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `series.c` | 13749b62 overwrote it with the program for `requeue.sh` | **Looser,** and broken: 13 tests of `streams.rs` and two known issues have lost their faults. Restore the file of a265bd61, which is as strict, and rename the new program |
+| The oracle's `unavoided_since` | A broken link dooms a call only from the last frame that went round it | The old one was wrong, but this is **looser** than its seed needs. Any frame counts, of other ranks or in the sound direction, and even one that comes after the 10 s are over. A second fault can then hide a late error. Follow the frames only until the call has waited 10 s for one, and count only those in a broken direction between the call's ranks |
+| `allocatable_extended_reals_are_summed_as_quads` | Deleted, for `operands.F90` | **Looser:** a sum of scalars comes first and is refused, so the allocatable array never is. Also build it without that sum |
+| `a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it` | 500 lines for 4, when a fix was undone | As strict as the old case, but **looser** than its first form. The README lists the wrong answer with 4 lines, but its test has only Python. Keep them as expected to fail |
+| `sigterm_leaves_the_wait_for_a_silent_nodes_spare`, `respawn_waits_for_a_stopped_inner_wrapper`, `joined_node_leaves_its_stopped_rank_unreplaced` | Each became a suite test | **Looser** in time only: they have 80 or 90 s in all. Demand again the end within 30 s of the signal, `--timeout 45`, and `SHOAL_OUTAGE_DEADLINE=25s` |
+| The audit's seeds with spares, no majority and a lasting cut | `SHOAL_OUTAGE_DEADLINE` is 30 s | Rightly replaced: the old one called a hang at 90 s what P71 allows for 630 s. The spares must still leave, and the limits of 10, 30 and 90 s are the same |
+| Ten other deleted cases: a file that is open twice, a former spare's wrapper, two sums of quads, an overstated receive, two of units, Python's empty array, stores in a rank's own window, libfabric's socket | Each became a suite test | Rightly replaced: each keeps its cause, and must now pass |
+| The cases of polled input, the freed array, `srun`'s lost result, the spare behind a filter, and spares after SIGTERM | They now show what is left of those bugs | As strict: `streams.rs`, `checkpoints.rs` and `spares.rs` have the old triggers |
+| The panic in `errors.rs` | A forbidden call provokes it | As strict: the old job stays too, with the same status and survivors |
+| `detour_is_late_on_crowded_cores` | 40 busy sessions for 15 processes | As strict: it is expected to fail, with the same 10 s |
+| The input that another program appends to, `serial_tool.c` | It must now pass, or makes another call | Stricter |
+| `arrays.py`, `formatting_thread.f90`, `lock_order.c`, `relieved.c`, `usurper.c`, `window_completion.c`, `roster.rs`, the trial of damage on libfabric | New cases, or shared code | As strict: the old cases keep their demands |
