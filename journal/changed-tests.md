@@ -128,7 +128,7 @@ The straggler's 100 ms are fair, since `status.rs` holds 5 ms. The relay is **st
 
 ## Changes since 1f84aeeb
 
-A model that wrote none of these changes judged them by reading, up to 14111856.
+A model that wrote none of these changes judged them by reading, up to 0a8555fe.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -137,6 +137,9 @@ A model that wrote none of these changes judged them by reading, up to 14111856.
 | `allocatable_extended_reals_are_summed_as_quads` | Deleted, for `operands.F90` | **Looser:** a sum of scalars comes first and is refused, so the allocatable array never is. Also build it without that sum |
 | `a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it` | 500 lines for 4, when a fix was undone | As strict as the old case, but **looser** than its first form. The README lists the wrong answer with 4 lines, but its test has only Python. Keep them as expected to fail |
 | `sigterm_leaves_the_wait_for_a_silent_nodes_spare`, `respawn_waits_for_a_stopped_inner_wrapper`, `joined_node_leaves_its_stopped_rank_unreplaced` | Each became a suite test | **Looser** in time only: they have 80 or 90 s in all. Demand again the end within 30 s of the signal, `--timeout 45`, and `SHOAL_OUTAGE_DEADLINE=25s` |
+| `it_is_out_before_it_can_make_another_call` | Now `it_is_out_before_another_agree_can_end`, with the engine unchanged | **Looser** than its first form. No promise puts the rank out inside the free, but the new agree's result is ignored, and no other call is tried. Demand that the agree fails on that rank, and a collective too |
+| The chain whose first run a backup brings back | A refusal for a success | Rightly replaced: the success deleted the backup. A twin with a lock must still resume from step 6 |
+| `a_suspension_reaches_nodes_that_have_joined` | It picks the rank by name, and waits until that has stopped | As strict: only the staging changed |
 | The audit's seeds with spares, no majority and a lasting cut | `SHOAL_OUTAGE_DEADLINE` is 30 s | Rightly replaced: the old one called a hang at 90 s what P71 allows for 630 s. The spares must still leave, and the limits of 10, 30 and 90 s are the same |
 | Ten other deleted cases: a file that is open twice, a former spare's wrapper, two sums of quads, an overstated receive, two of units, Python's empty array, stores in a rank's own window, libfabric's socket | Each became a suite test | Rightly replaced: each keeps its cause, and must now pass |
 | The cases of polled input, the freed array, `srun`'s lost result, the spare behind a filter, and spares after SIGTERM | They now show what is left of those bugs | As strict: `streams.rs`, `checkpoints.rs` and `spares.rs` have the old triggers |
