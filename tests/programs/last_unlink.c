@@ -1,4 +1,4 @@
-/* To be preloaded into examples/tidal. A rank dies as it removes the mark of the only checkpoint on disk, which is the first of it to go. It also says
+/* To be preloaded into examples/tidal. A rank dies as it hides the only checkpoint on disk from later jobs. It also says
  * when it syncs the directory $PARENT. */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -10,9 +10,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-int unlink(const char *path) {
-    int result = unlinkat(AT_FDCWD, path, 0);
-    if (strstr(path, "/confirmed"))
+int rename(const char *from, const char *to) {
+    int result = renameat(AT_FDCWD, from, AT_FDCWD, to);
+    if (strstr(to, "/finished-"))
         raise(SIGKILL);
     return result;
 }
