@@ -113,10 +113,6 @@ impl World {
                 arrived = number + 1;
             }
         }
-        if arrived > 0 && carried.to == route.to && carried.from != route.from {
-            let nodes = [carried.from, carried.to].map(|process| self.hosts[process].node);
-            self.relayed_frames.push((self.agenda.now(), nodes));
-        }
         if !is_futile && self.hardware.weather.is_some() {
             self.note_progress(carried, arrived);
         }

@@ -152,8 +152,6 @@ pub struct World {
     pub size_limits: FxHashMap<(usize, usize), usize>,
     /// Whether every request to relay is reset.
     pub refuses_relays: bool,
-    /// When frames reached their receivers intact by way of a relay, in order, and between which two nodes.
-    pub relayed_frames: Vec<(Duration, [usize; 2])>,
     /// When the path from one node to another opens, and when it closes again.
     pub paths: FxHashMap<(usize, usize), (Duration, Duration)>,
     pub tracing: bool,
@@ -204,7 +202,6 @@ impl World {
             cuts,
             black_holes,
             refuses_relays: false,
-            relayed_frames: Vec::new(),
             size_limits: FxHashMap::default(),
             paths: FxHashMap::default(),
             tracing: false,

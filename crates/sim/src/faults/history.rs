@@ -118,8 +118,6 @@ pub struct History {
     pub nodes: Vec<usize>,
     pub teams: BTreeMap<TeamId, Team>,
     pub incidents: Vec<Incident>,
-    /// When frames went round the link between two nodes, in order.
-    pub relayed_frames: Vec<(Duration, [usize; 2])>,
     /// Who has entered each meeting, and when.
     pub entries: BTreeMap<Meeting, BTreeMap<Process, Duration>>,
     pub waits: Vec<Wait>,

@@ -261,7 +261,6 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
     let pace = has_weather.then(|| Pace::new(&world.hosts));
-    history.borrow_mut().relayed_frames.clone_from(&world.relayed_frames);
     detours::mark_detours(&mut history.borrow_mut(), &world.hosts);
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
 }

@@ -9,7 +9,6 @@ use shoal_engine::{Error, ErrorKind, Process};
 
 use super::Tally;
 use super::budget::control_stays_within_budget;
-use super::detours::unavoided_since;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::pace::Pace;
 use super::schedule::{Fault, Misdeed};
@@ -448,7 +447,6 @@ impl<'a> Judge<'a> {
                 }
                 _ => incident.span.start,
             };
-            let start = start.max(unavoided_since(history, incident, ended_at));
             let is_needed = self.needs(wait, incident, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
             (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
