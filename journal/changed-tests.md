@@ -147,3 +147,6 @@ A model that wrote none of these changes judged them by reading, up to 0a8555fe.
 | `detour_is_late_on_crowded_cores` | 40 busy sessions for 15 processes | As strict: it is expected to fail, with the same 10 s |
 | The input that another program appends to, `serial_tool.c` | It must now pass, or makes another call | Stricter |
 | `arrays.py`, `formatting_thread.f90`, `lock_order.c`, `relieved.c`, `usurper.c`, `window_completion.c`, `roster.rs`, the trial of damage on libfabric | New cases, or shared code | As strict: the old cases keep their demands |
+
+The six looser rows were restored afterwards: `series.c` is back, `unavoided_since` is undone, the agree and a barrier must fail on the rank that is out, the allocatable array is also summed alone, the 4 lines are expected to fail, and the three deleted cases are [trials](../tests/trials) with their old limits.
+A trial now accepts only status 0 or 1 from the relay with few files, and `last_unlink.c` kills at the rename that now hides the checkpoint, which a model that did not write that change judged by reading to be as strict.

@@ -1,4 +1,5 @@
 ! Sums an allocatable array of KIND by the datatype that the argument names. The file gives no MPI_Allreduce an operand of OTHER.
+! A sum of scalars comes first, unless ONLY_ARRAY is defined.
 program operands
 #include "binding.inc"
   HANDLE(MPI_Datatype) :: datatype
@@ -17,8 +18,11 @@ program operands
   datatype = MPI_REAL16
   if (what == 'long_double') datatype = MPI_LONG_DOUBLE
   if (what == 'matched') call MPI_Type_match_size(MPI_TYPECLASS_REAL, 16, datatype, error)
+#ifndef ONLY_ARRAY
   call MPI_Allreduce(sum(x), total, 1, datatype, MPI_SUM, MPI_COMM_WORLD, error)
+  call check(total == 6, 'the sum of scalars')
+#endif
   call MPI_Allreduce(MPI_IN_PLACE, x, 2, datatype, MPI_SUM, MPI_COMM_WORLD, error)
-  call check(y == 3 .and. positives == 4 .and. total == 6 .and. all(x == [2, 4]), 'the sums')
+  call check(y == 3 .and. positives == 4 .and. all(x == [2, 4]), 'the sums')
   call finish
 end program

@@ -577,12 +577,11 @@ fn nor_does_one_that_another_file_reduces() {
         .assert_passed();
 }
 
-#[test]
-fn a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure() {
+fn assert_operands_are_judged(defines: &str) {
     let others = ["-std=f2008 -O2 -flto -pipe -fno-plt", "-g -masm=intel -mcmodel=large -fPIC"];
     for flags in BINDINGS.map(|(_, flags)| flags).into_iter().chain(others) {
         for (kind, other) in [(10, 16), (16, 10)] {
-            let flags = format!("{flags} -DKIND={kind} -DOTHER={other}");
+            let flags = format!("{flags} {defines} -DKIND={kind} -DOTHER={other}");
             let run = built_by_shell("check.f90 operands.F90", MPIFORT, &flags);
             for (datatype, its_kind) in [("real16", 16), ("matched", 16), ("long_double", 10)] {
                 if its_kind == kind {
@@ -593,6 +592,16 @@ fn a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure() {
             }
         }
     }
+}
+
+#[test]
+fn a_reduction_is_judged_by_the_kinds_that_its_own_file_gives_that_procedure() {
+    assert_operands_are_judged("-UONLY_ARRAY");
+}
+
+#[test]
+fn so_is_one_of_an_allocatable_array_alone() {
+    assert_operands_are_judged("-DONLY_ARRAY");
 }
 
 #[test]

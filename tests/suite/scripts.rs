@@ -174,6 +174,17 @@ fn mended_bugs_of_the_launcher_stay_mended() {
     passes(4, "tests/trials/respawn_renames_a_log_in_use/run build/prefix");
     passes(4, "tests/trials/crashed_ranks_wrapper_is_killed_with_status_0/run build/prefix");
     passes(4, "tests/trials/handled_sigterm_ends_all_later_waits_for_spares/run build/prefix");
+    passes(4, "tests/trials/joined_node_deletes_a_stopped_jobs_checkpoint/run build/prefix");
+    passes(4, "tests/trials/sigterm_leaves_the_wait_for_a_silent_nodes_spare/run build/prefix");
+    passes(4, "tests/trials/respawn_waits_for_a_stopped_inner_wrapper/run build/prefix");
+    passes(4, "tests/trials/joined_node_leaves_its_stopped_rank_unreplaced/run build/prefix");
+}
+
+/// Status 1 is the known issue, a slow round. A failed job gives 2.
+#[test]
+#[ignore = "its 65 ranks need a quiet machine; run `make trials`"]
+fn a_relay_with_few_files_fails_no_job() {
+    passes(usize::MAX, "tests/known/relay_with_few_files_is_slow/run build/prefix || [ $? = 1 ]");
 }
 
 #[test]

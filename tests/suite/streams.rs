@@ -276,6 +276,14 @@ fn a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it() {
     assert_failed(&run_habit("sips < <(seq 500)"), "a read has found nothing");
 }
 
+/// A known issue: see journal/bugs/buffered_piped_input_is_read_on_after_a_recovery.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a wrong level with status 0")]
+fn so_does_one_of_a_closed_pipe_that_fortran_has_buffered_whole() {
+    let run = run_habit("sips < <(seq 4)");
+    assert!(!run.status.success() || run.value("level") == "2", "a wrong level with status 0: {run}");
+}
+
 #[test]
 fn each_pass_may_read_a_pipe_that_was_empty_from_the_start() {
     assert_eq!(run_habit("sips < <(true)").value("level"), "0");

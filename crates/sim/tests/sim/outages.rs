@@ -431,7 +431,11 @@ fn it_is_out_before_another_agree_can_end() {
     give_up_an_agree(false, async |caller, team, world| {
         caller.compute(30 * SECOND - caller.now()).await;
         caller.with(|engine| engine.free(team));
-        _ = caller.run(|engine| engine.agree(world, 1)).await;
+        let agreed = caller.run(|engine| engine.agree(world, 1)).await;
+        if caller.with(|engine| engine.is_excluded()) {
+            assert!(agreed.is_err());
+            assert!(caller.finish(caller.collective(world, Call::BARRIER, &[])).await.is_err());
+        }
     });
 }
 
