@@ -237,10 +237,17 @@ impl Compiler {
             output(self.aside(source, descriptors, left_out)?.arg("-fdump-fortran-original"))
         };
         let preprocessed = [&OUTPUTS[..], &["-cpp"]].concat();
-        let parse_tree = match dump(self.source(), &OUTPUTS)? {
-            None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
-            whole => whole,
-        };
+        let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
+        let mut parse_tree = dump(self.source(), &OUTPUTS)?;
+        if parse_tree.is_none() {
+            for text in printable::of(&self.preprocessed_source(descriptors)?) {
+                fs::write(&copy, bytes_of(&text))?;
+                parse_tree = dump(&copy, &preprocessed)?;
+                if parse_tree.is_some() {
+                    break;
+                }
+            }
+        }
         let parse_tree = parse_tree.unwrap_or_default();
         let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
         let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
@@ -258,17 +265,13 @@ impl Compiler {
         }
     }
 
-    /// A preprocessed copy of the source, without what gfortran dies of as it prints a parse tree.
-    fn printable_copy(&self, descriptors: Descriptors) -> io::Result<PathBuf> {
-        let text = match self.last("-cpp") {
+    fn preprocessed_source(&self, descriptors: Descriptors) -> io::Result<String> {
+        Ok(match self.last("-cpp") {
             Some(_) => {
                 output(self.aside(self.source(), descriptors, &["-o"])?.arg("-E"))?.unwrap_or_default()
             }
             None => latin_1(&fs::read(self.source())?),
-        };
-        let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
-        fs::write(&copy, bytes_of(&printable::of(&text)))?;
-        Ok(copy)
+        })
     }
 }
 

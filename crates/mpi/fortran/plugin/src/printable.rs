@@ -1,7 +1,9 @@
 //! Rewrites a source without what gfortran dies of as it prints a parse tree.
 
-pub fn of(source: &str) -> String {
-    source.lines().map(part_labelled_ends).collect::<String>().lines().map(printable).collect()
+/// The texts to try, in order. The second is a last resort, since it can take a comment or a continued string for code.
+pub fn of(source: &str) -> [String; 2] {
+    let parted: String = source.lines().map(part_labelled_ends).collect();
+    [source, &parted].map(|text| text.lines().map(printable).collect())
 }
 
 /// The label with its blanks, and the rest.
@@ -43,5 +45,15 @@ fn printable(line: &str) -> String {
         format!("{label}continue\n      {statement}\n")
     } else {
         format!("{line}\n")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_first_text_keeps_comments_of_fixed_form_and_continued_strings() {
+        for source in ["C     old: goto 10; 10 end if\n", "s = 'abc&\n&; 30 endif'\n"] {
+            assert_eq!(super::of(source)[0], source);
+        }
     }
 }
