@@ -337,6 +337,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Freeing a communicator whose agree had no quorum failed every rank](bugs/freeing_after_an_agree_without_quorum_fails_all.md)
 - [One outage failed all later `_from_group` calls](bugs/from_group_fails_for_good_after_an_outage.md)
 - [A frozen node held its launcher after the job had ended](bugs/frozen-node-held-its-launcher.md)
+- [A wrapper that tried again with other arguments held a finished job](bugs/frozen_ranks_retrying_wrapper_hangs_shoal_run.md)
 - [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
 - [A full checkpoint disk ended a healthy job](bugs/full-checkpoint-disk-ends-job.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
@@ -383,11 +384,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An invalid call fails the valid call before it](bugs/invalid-call-fails-the-one-before.md)
 - [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
 - [A loop of MPI_Iprobe never heard that its fifth source was lost](bugs/iprobe-of-a-fifth-source-never-fails.md)
+- [`MPI_Isendrecv` refused a count that overstated its section](bugs/isendrecv_refuses_an_overstated_receive.md)
 - [A job failed after it had removed its checkpoint](bugs/job-fails-after-removing-its-checkpoint.md)
 - [Other users could write in a join directory](bugs/join-directory-was-shared.md)
 - [`--join` refused `--ports` and `--address`](bugs/join_refuses_ports_and_address.md)
 - [The launcher of a node that has joined outlasts its job](bugs/joined-launcher-outlasts-its-job.md)
 - [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
+- [A joined node's launcher deleted the checkpoint of a job that was asked to end](bugs/joined_node_deletes_a_stopped_jobs_checkpoint.md)
 - [`--join --respawn` does not replace a stopped rank that is its node's only process](bugs/joined_node_leaves_its_stopped_rank_unreplaced.md)
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](bugs/kind-check-skips-most-datatypes.md)
@@ -431,6 +434,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A wait for a lock that had timed out kept others from it](bugs/lock_that_timed_out_keeps_others_out.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
 - [Locking memory was taken for a read](bugs/locking_memory_trips_a_parked_stream.md)
+- [A write of no characters was taken for a read](bugs/log_that_is_only_written_fails_as_read.md)
 - [A restore undid the access of an origin that restored nothing](bugs/lone_restore_undoes_an_access.md)
 - [A long line got line breaks](bugs/long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
@@ -479,7 +483,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [One open gave its ranks different files](bugs/one-open-two-files.md)
 - [A user's operation hung behind a file call](bugs/operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](bugs/operation-on-another-thread.md)
-- [The simulator's oracle missed a relay that came late](bugs/oracle-misses-a-late-relay.md)
+- [The simulator's oracle misses a relay that comes late](bugs/oracle-misses-a-late-relay.md)
 - [An ordered write and another thread's shared write got the same bytes](bugs/ordered-beside-shared.md)
 - [A request whose peers have all finalized can wait for `SHOAL_DEADLINE`](bugs/orphan_waits_for_the_deadline.md)
 - [Other launchers missed a crash](bugs/other-launchers-missed-a-crash.md)
@@ -533,6 +537,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
 - [A thread that reused a closed number got `MPI_File_write_at`'s data in its own file](bugs/racing-thread-gets-shoals-write.md)
 - [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
+- [A rank that had missed an agree's result went on voting for 8 s](bugs/rank_that_missed_a_freed_agree_votes_on.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
 - [`read (unit, pos=1)` met a false end after a recovery](bugs/read_at_pos_1_meets_the_end_after_a_recovery.md)
@@ -553,6 +558,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A relative seek undid another thread's write](bugs/relative-seek.md)
 - [A relay with few files failed a link with a way round](bugs/relay-with-few-files.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
+- [Ranks that went back from a shrink to an agree cleared one that had missed it](bugs/repeated_agree_leaves_its_share_in_the_witness.md)
 - [After an outage, a vote got another's result or put healthy ranks out](bugs/repeats-after-an-outage.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
 - [A replaced rank took its failed write along](bugs/replaced-rank-takes-its-write-error-along.md)
@@ -591,9 +597,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
 - [A resume through a symbolic link erased the archive](bugs/resume-through-a-link-erases-the-archive.md)
 - [A job resumed a checkpoint in which one of its arrays had no elements](bugs/resume_accepts_an_array_that_was_empty.md)
+- [SIGTERM and then SIGKILL lost the checkpoint](bugs/resume_deletes_a_killed_launchers_checkpoint.md)
+- [A backup that was put beside a later run was deleted](bugs/resume_deletes_a_restored_backup.md)
 - [A resumed job deleted the operator's copy of its checkpoint](bugs/resume_deletes_the_operators_copy.md)
 - [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
+- [Under Slurm, a wrapper that started its lost rank again kept a finished job running](bugs/retrying_wrapper_hangs_a_finished_slurm_job.md)
 - [A wrapper that kept starting its program again held up the job](bugs/retrying_wrapper_holds_up_its_job.md)
 - [Launches with different arguments joined as one job](bugs/reused-job-name-mixed-two-commands.md)
 - [Revoking a communicator also revoked a C library's duplicate](bugs/revoke_reaches_a_librarys_own_duplicate.md)
@@ -753,6 +762,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery left a unit on `/dev/null` open](bugs/unit_on_dev_null_outlives_its_pass.md)
 - [A unit that a pass had read to its end was not watched after a recovery](bugs/unit_that_was_read_to_its_end_is_not_watched.md)
 - [The loop hung on a partitioned send that was not ready](bugs/unready-partition.md)
+- [A nonblocking call on `cells%depth` ends the job if another buffer costs its file the C descriptors](bugs/unrelated_buffer_costs_a_file_its_c_descriptors.md)
 - [A join directory that the machines do not share shows only at the first crash](bugs/unshared_join_directory_is_found_at_the_first_crash.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
@@ -793,9 +803,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank 0 that woke after it was left out withdrew the confirmed checkpoint](bugs/woken_rank_0_withdraws_the_confirmed_checkpoint.md)
 - [A rank that was left out got stale data from `MPI_Rget`](bugs/woken_rank_rgets_stale_data.md)
 - [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
+- [A loop that worked inside its own epoch was still taken for polling](bugs/work_inside_own_epoch_is_still_taken_for_polling.md)
 - [A wrapped program's `_exit(0)` counted as status 1](bugs/wrapped-exit-0-failed.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
 - [A wrapper with a dummy `buffer(..)` received into the wrong place](bugs/wrapper-of-any-rank-receives-into-wrong-place.md)
+- [A wrapper finds the checkpoint directory not empty](bugs/wrapper_finds_the_checkpoint_directory_not_empty.md)
 - [A wrapper that used descriptor 4 made a Slurm job's status wrong](bugs/wrapper_that_uses_descriptor_4_breaks_slurm_status.md)
 - [A wrapper's clean-up hid the status of the first cause](bugs/wrappers_clean_up_hides_the_first_cause.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)

@@ -1,5 +1,5 @@
 #!/bin/sh
-# For cluster.sh. Queues a job of series.c again, once enough nodes have joined it to go on without it. Prints the series' length.
+# For cluster.sh. Queues a job of requeued_series.c again, once enough nodes have joined it to go on without it. Prints the series' length.
 # usage: requeue.sh BATCH_SCRIPT PROGRAM
 set -eu
 script=$PWD/$1
