@@ -175,8 +175,9 @@ fn a_job_of_one_node_replaces_a_lost_node_of_another_and_answers_for_its_own_tas
 
 #[test]
 fn a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it() {
-    let run =
-        Program::test("requeued_series").job("").run_under_slurm("tests/slurm/requeue.sh examples/slurm/job.sbatch");
+    let run = Program::test("requeued_series")
+        .job("")
+        .run_under_slurm("tests/slurm/requeue.sh examples/slurm/job.sbatch");
     assert_eq!(run.value("lines"), "350", "{run}");
 }
 
