@@ -174,6 +174,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
 - [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
 - [The audit forgave a kill in `MPI_Finalize`](bugs/audit-forgave-a-kill-in-finalize.md)
+- [A directory that is restored from a backup which never deletes is refused](bugs/backup_that_never_deletes_is_refused.md)
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Under Slurm, a bad `-wdir` was blamed on the program](bugs/bad-wdir-blamed-the-program.md)
 - [A buffer of a `block` that began an OpenMP region did not compile](bugs/block_in_an_openmp_region_does_not_compile.md)
@@ -364,6 +365,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [An outage that heals fails a recovered job, on each machine that had lost its ranks](bugs/healed_outage_fails_a_machine_that_lost_its_ranks.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
+- [A helper that names `MPI_Init` without calling it counts as a rank](bugs/helper_that_names_init_counts_as_a_rank.md)
 - [The `MPI_IN_PLACE` of a stripped library that hides its symbols and is linked without MPI is refused](bugs/hidden_in_place_is_refused.md)
 - [A stripped library that hides its symbols is refused if its link names `libmpi_fortran.so.1`](bugs/hidden_library_linked_by_file_name_is_refused.md)
 - [A huge page passed for a leak in two tests](bugs/huge-pages-passed-for-a-leak.md)
@@ -395,6 +397,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](bugs/kind-check-skips-most-datatypes.md)
 - [`10 end if` turned off the check of sections](bugs/labelled-end-if-turns-off-the-section-check.md)
+- [`; 10 end if` in a comment or a continued string stopped a build](bugs/labelled_end_in_a_string_stops_a_build.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
 - [A rank whose last thread had ended lived on](bugs/last-thread.md)
@@ -506,6 +509,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under PMIx, a second program read the first one's records](bugs/pmix-kept-an-earlier-programs-keys.md)
 - [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
 - [A pointer to an inherited component gave a wrong sum](bugs/pointer-to-an-inherited-part-sends-wrong-data.md)
+- [A pointer to an array that `pack` had allocated moves the wrong elements](bugs/pointer_to_a_packed_array_moves_wrong_elements.md)
 - [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
 - [A rank that polled a window never heard of a silent member](bugs/polling_a_window_never_hears_of_a_silent_rank.md)
 - [A loop that polled its own flag under a lock hung if it also put](bugs/polling_loop_that_also_puts_hangs_on_a_paused_rank.md)
@@ -569,6 +573,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
 - [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
 - [After a requeue, the tools saw a node of the job's earlier life](bugs/requeued_job_has_a_phantom_node.md)
+- [A job that is queued again runs beside nodes that joined by another script](bugs/requeued_job_runs_beside_spares_of_another_script.md)
 - [A job that was queued again ran beside the nodes that had joined it](bugs/requeued_job_runs_twice_beside_its_spares.md)
 - [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
 - [With as many ports as the manual asked for, no process could be respawned](bugs/respawn-found-no-port.md)
