@@ -1,189 +1,182 @@
-# The record, at commit f18eb03a
+# The record, at commit 442b5da0
 
-A model that wrote none of the code ran and judged this.
+A model that wrote none of the code made the loads and the checker. The checker catches 19 kinds of forged record.
 
-2,133 jobs with faults drawn at random, 36.1 million recorded calls and 4,604 faults, and 95 directed checks. All ran the installed programs, unchanged.
-Of the 166 promises, 159 held, 2 broke and 5 were not checked.
+254 jobs of 3 to 18 processes ran the installed programs on the kernel's network, with 1,610,263 recorded calls and 1,530 faults.
+They have threads, the resilient loop, the default handler, several open agreements, windows, files, and programs that go on without revoking.
+Of the 166 promises, 158 held, 4 broke and 4 were not checked. The four broke in one job, which met [a known issue](bugs/freeing_after_an_agree_without_quorum_fails_all.md).
 
-| Load | Jobs | Calls | Faults |
-|---|--:|--:|--:|
-| New: on 1 to 3 threads, 256 jobs that go on without revoking (numbered messages of many kinds, locks, epochs, files), and 405 with up to four open agreements and new communicators | 661 | 34,753,895 | 1537 |
-| Racks: the default handler (61), the loop (36), and recovery by hand (48) | 145 | 848,905 | 298 |
-| The resilient loop with 38 kinds of exchange, threads, respawns, joins and the disk, against a replay | 45 | 425,663 | 506 |
-| An earlier record, with faults aimed at calls | 30 | 74,120 | 302 |
-| New: short jobs with signals timed into their start, steps, recoveries and end. Their files and status are compared with a run without faults | 1,252 | | 1,961 |
+**"Held" covers only what was tried, which is often part of the promise.** A probe is one or a few short jobs, and alone is weak evidence.
+Time limits have at least 1.5 s of slack, and the manual's exceptions are excused. The machine's load was several hundred. No job had added delay, RDMA or a real loss of power.
+The finds of other trials are not counted here.
 
-The first four ran on hosts in private network namespaces, with kills, pauses, cuts, outages, resets and reboots. Each process logged its calls, and a checker set the logs beside each other and the faults.
-It allows 10.3 s for an error (10.5 and 11.5 in the third and fourth loads). The new checker caught a forged message, ticket, write and agreement.
-Its other alarms were judged to be stated limits, known issues or the checkers' own mistakes; two launchers that outlasted a cut at the job's end were not traced.
-
-**"Held" covers only what was tried, which is often part of the promise.** A directed check is a script of one or a few jobs, run once. The finds of other trials are not counted here.
+At 1f84aeeb the same checker judged 1,796 jobs, with 11.35 million calls and 10,740 faults. That trial found the same bug, and two of ranks that were left out.
 
 | Promise | Verdict | Evidence |
 |---|---|---|
-| P1 | held | record: 3,094,017 checks in 605 jobs |
-| P2 | held | record: 34,839 checks in 149 jobs; the checker's own tree |
-| P3 | held | record: 34,839 checks in 149 jobs |
-| P4 | held | record: 3,766 checks in 109 jobs |
-| P5 | held | record: 4,011 checks in 109 jobs |
-| P6 | held | record: 3,869 checks in 110 jobs |
-| P7 | held | record: 2,587 checks in 30 jobs |
-| P8 | held | record: 1,317 checks in 29 jobs |
-| P9 | held | record: 160,860 checks in 174 jobs |
-| P10 | held | record: 8,525,221 checks in 386 jobs |
-| P11 | held | record: 8,448,826 checks in 260 jobs; no gap in any stream |
-| P12 | held | record: 48,430 checks in 227 jobs; no lost send where both ends finalized with success |
-| P13 | held | 1 directed; flipped bits |
-| P14 | held | record: 13,365 checks in 4 jobs; 1 directed |
-| P15 | held | record: 28,706 checks in 113 jobs; 1 directed; last message first; the receiver grew by under 10 MB |
-| P16 | held | 1 directed; 60 sends of 64 KiB |
-| P17 | held | 2 directed; cancels also raced with faults in the record; partitions only by their data |
-| P18 | held | record: 18,054,160 checks in 829 jobs |
-| P19 | held | record: 3,045,650 checks in 525 jobs |
-| P20 | held | record: 3,043,943 checks in 500 jobs |
-| P21 | held | record: 3,045,536 checks in 546 jobs |
-| P22 | held | 1 directed; two nodes, large packets dropped; the job ended within 15 s of its launch |
-| P23 | held | record: 1,024 checks in 30 jobs |
-| P24 | held | record: 204 checks in 9 jobs; from the last fault |
-| P25 | held | record: 3,838 checks in 102 jobs; up to 20 nodes |
-| P26 | held | record: 5,892 checks in 200 jobs; but see P38 |
-| P27 | held | record: 2,958,521 checks in 541 jobs |
-| P28 | held | record: 117 checks in 10 jobs |
-| P29 | held | record: 3,359,529 checks in 627 jobs; 1 directed; also 10% loss; the machine's load reached 650 on 32 cores |
-| P30 | held | record: 3,118,773 checks in 534 jobs |
-| P31 | held | record: 1,262 checks in 426 jobs |
-| P32 | held | record: 68,978 checks in 421 jobs; a paused rank may still finish its old restore, which nobody uses |
-| P33 | held | record: 5,061 checks in 680 jobs |
-| P34 | held | record: 1,919 checks in 76 jobs; 1 directed |
-| P35 | held | record: 111,295 checks in 49 jobs |
-| P36 | held | record: 22,528 checks in 29 jobs |
-| P37 | held | record: 1,237 checks in 29 jobs |
-| P38 | broke | in the strict reading only: in 2 jobs that did not revoke, a death failed a split for one half, and the other half still waited in `MPI_Intercomm_create` after 39 s. promises.md states that limit. With a revoke it did not recur |
-| P39 | held | record: 3,801,069 checks in 580 jobs |
-| P40 | held | record: 926 checks in 115 jobs |
-| P41 | held | record: 5,386,145 checks in 163 jobs |
-| P42 | held | record: 44,174 checks in 409 jobs |
-| P43 | held | record: 373,333 checks in 580 jobs |
-| P44 | held | record: 892,494 checks in 544 jobs |
-| P45 | held | record: 373,235 checks in 580 jobs; 1 directed |
-| P46 | held | record: 5,934 checks in 474 jobs |
-| P47 | held | record: 5,100,423 checks in 544 jobs |
-| P48 | held | record: 1,262 checks in 426 jobs |
-| P49 | held | 1 directed; a firewall that rejects and resets |
-| P50 | held | record: 69 checks in 45 jobs; 1 directed |
-| P51 | held | 2 directed; the warning, and a deadline of 4 s |
-| P52 | held | record: 4,394 checks in 765 jobs |
-| P53 | held | record: 60 checks in 60 jobs; 8 directed; statuses; the number of reports was not judged |
-| P54 | broke | launcher_hangs_when_all_ranks_end_at_once, woken_machine_outlasts_a_finished_job: processes outlast their job by 10 minutes. Nothing else was left behind |
-| P55 | held | 1 directed; one rank that exits early |
-| P56 | held | 1 directed; random bytes on all ports |
-| P57 | not checked | needs a cluster |
-| P58 | held | 1 directed; six idle ranks: under 4 MiB and 3 threads. Not under load, and not packets |
-| P59 | held | 4 directed; C, Fortran and Python under shoal run; C under Slurm and Hydra |
-| P60 | held | 1 directed; status only |
-| P61 | held | record: 832,054 checks in 405 jobs; 1 directed |
-| P62 | held | 1 directed; an operation of 11 s, on the caller's thread |
-| P63 | held | record: 4,105 checks in 105 jobs |
-| P64 | held | record: 5,602 checks in 179 jobs; without revoking, on up to 3 threads |
-| P65 | held | 1 directed |
-| P66 | held | 2 directed |
-| P67 | held | 1 directed |
-| P68 | held | record: 372,234 checks in 447 jobs; 1 directed |
-| P69 | held | record: 67,878 checks in 405 jobs |
-| P70 | held | 1 directed |
-| P71 | held | record: 288 checks in 175 jobs; 1 directed; idle spares that a cut kept from the job's end were not awaited to their deadline |
-| P72 | held | record: 298,477 checks in 190 jobs |
-| P73 | held | record: 7,600 checks in 105 jobs |
-| P74 | held | 8 directed; C streams only |
-| P75 | held | record: 822 checks in 181 jobs; 8 directed; eight ways to end. A machine cut off inside an agree had 16, the error's class, where diagnosing.md's row for a cut says 1 (4 jobs) |
-| P76 | held | 1 directed; SIGUSR1 and SIGTERM |
-| P77 | held | record: 254 checks in 79 jobs |
-| P78 | held | 1 directed; two rails, each lost in turn |
-| P79 | held | 1 directed; status by another user |
-| P80 | held | 2 directed |
-| P81 | held | 1 directed; `mpi_f08` only |
-| P82 | held | record: 177,578 checks in 243 jobs; 1 directed |
-| P83 | held | record: 327,400 checks in 212 jobs |
-| P84 | held | 1 directed; `SHOAL_DSCP` only |
-| P85 | held | 1 directed |
-| P86 | held | 1 directed; a null communicator only |
-| P87 | held | 1 directed |
-| P88 | held | 1 directed |
-| P89 | held | 1 directed |
-| P90 | held | record: 42,658 checks in 13 jobs; 1 directed |
-| P91 | held | 1 directed; both lines; not their timing |
-| P92 | held | 1 directed; the relay is named; its loss was not aimed at |
-| P93 | held | record: 70 checks in 7 jobs |
-| P94 | held | 1 directed |
-| P95 | held | record: 1,244 checks in 418 jobs |
-| P96 | held | record: 3,059 checks in 180 jobs |
-| P97 | held | record: 23 checks in 23 jobs |
-| P98 | held | 1 directed; three of four nodes crash |
-| P99 | held | 1 directed; the older calls, classes as codes and `MPI_Comm_create_group` |
-| P100 | held | record: 1,553 checks in 498 jobs |
-| P101 | held | record: 28,672 checks in 227 jobs; 1 directed |
-| P102 | held | record: 787 checks in 146 jobs |
-| P103 | held | record: 2,363 checks in 433 jobs; but in woken_machine_outlasts_a_finished_job one machine has its 0 only after 608 s. Cuts inside `MPI_Finalize` failed jobs, as is known |
-| P104 | held | 2 directed |
-| P105 | held | 1 directed |
-| P106 | held | record: 36 checks in 36 jobs; 2 directed; with jumps, codes and threads; the short jobs' files equal a run without faults |
-| P107 | held | record: 36 checks in 36 jobs |
-| P108 | held | record: 874 checks in 36 jobs |
-| P109 | held | record: 35 checks in 23 jobs |
-| P110 | held | jobs with codes ended on the right bits |
-| P111 | held | 4 directed |
-| P112 | held | 3 directed; not the 10 futile recoveries |
-| P113 | held | record: 71 checks in 36 jobs; two overlapping losses went back to the disk, and said so |
-| P114 | held | record: 874 checks in 36 jobs; and 2,396 restores against a replay |
-| P115 | held | every step back beyond a confirmed commit was announced |
-| P116 | held | record: 71 checks in 36 jobs |
-| P117 | held | 1 directed |
-| P118 | held | 1 directed; memory only |
-| P119 | held | record: 8 checks in 8 jobs; 1 directed |
-| P120 | held | 1 directed; 594 restores from disk, all exact |
-| P121 | held | 4 directed; 77 more jobs were resumed |
-| P122 | held | 2 directed; a damaged and a missing file |
-| P123 | held | 1 directed |
-| P124 | held | 2 directed |
-| P125 | held | record: 36 checks in 36 jobs; 1 directed |
-| P126 | held | record: 36 checks in 36 jobs |
-| P127 | held | 1 directed; a minority only; spares were also killed as they were taken |
-| P128 | held | 1 directed; other arguments, and too many processes |
-| P129 | held | 2 directed |
-| P130 | held | record: 171,366 checks in 227 jobs; 1 directed |
-| P131 | held | 1 directed; the sync at `MPI_Finalize`, seen by strace; no loss of power |
-| P132 | held | 1 directed |
-| P133 | held | record: 21,513 checks in 118 jobs; 1 directed |
-| P134 | held | record: 124 checks in 16 jobs; 1 directed; a cut-off and a paused writer |
-| P135 | held | 1 directed; a local disk only |
-| P136 | held | record: 281,515 checks in 212 jobs |
-| P137 | held | record: 224,698 checks in 55 jobs |
-| P138 | held | record: 1,273 checks in 18 jobs |
-| P139 | held | 1 directed; the `tcp` provider; also 36 recorded jobs |
-| P140 | held | 1 directed; no adapter |
-| P141 | held | 1 directed; the `tcp` provider's ports blocked |
-| P142 | held | 1 directed; the count of exports, and pkg-config |
-| P143 | not checked | no time to build them |
-| P144 | held | 1 directed; the example and two small programs |
-| P145 | held | 1 directed; `-fdefault-real-8` only |
-| P146 | held | 1 directed; the examples, not mpi4py's tests |
-| P147 | not checked | no Rust program was run |
-| P148 | held | 2 directed |
-| P149 | held | 1 directed; order, names and the deadline |
-| P150 | held | 1 directed; three options |
-| P151 | held | 1 directed |
-| P152 | held | 1 directed; one killed task |
-| P153 | held | 2 directed |
-| P154 | held | 2 directed; a looping rank and a deadlock |
-| P155 | held | 3 directed |
-| P156 | held | 1 directed; doctor and the pages exist and run |
-| P157 | held | 1 directed; not extended or ended |
-| P158 | held | 1 directed; one program |
-| P159 | held | 1 directed; one checkpoint of the last release |
-| P160 | not checked | no package was built |
-| P161 | held | 1 directed; the examples of recovery.md; not `make demo` |
-| P162 | held | 1 directed; idle and noisy callers |
-| P163 | held | 1 directed; 128 to 1,024 files in the record. `closefrom(3)` ended the rank with a panic that names the cause, and wrote nothing in its files |
-| P164 | held | 1 directed; idle communicators only |
-| P165 | not checked | only that `shoal explain` answers |
-| P166 | held | 1 directed |
+| P1 | held | Record: 521,293 checks in 215 jobs |
+| P2 | held | Record: 278,569 checks in 143 jobs |
+| P3 | held | Record: 270,661 checks in 143 jobs |
+| P4 | held | Record: 7,623 checks in 100 jobs |
+| P5 | held | Record: 7,623 checks in 100 jobs |
+| P6 | held | Record: 7,331 checks in 91 jobs |
+| P7 | held | Record: 1,098 checks in 46 jobs |
+| P8 | held | Record: 41 checks in 26 jobs |
+| P9 | held | Record: 316,597 checks in 157 jobs |
+| P10 | held | Record: 373,725 checks in 102 jobs |
+| P11 | held | Record: 326,911 checks in 102 jobs |
+| P12 | held | Record: 178 checks in 4 jobs |
+| P13 | held | Record: 32 checks in 32 jobs. Probe `damage` held: flipped bits, resets and stuck flows (--fault) give exact sums |
+| P14 | held | Record: 14 checks in 7 jobs. Probe `damage` held: flipped bits, resets and stuck flows (--fault) give exact sums |
+| P15 | held | Probe `flood` held: 60 MB of early messages, taken last first, grow the receiver by under 10 MiB |
+| P16 | held | Record: 372 checks in 28 jobs |
+| P17 | held | Record: 1,603 checks in 54 jobs |
+| P18 | held | Record: 1,204,734 checks in 254 jobs |
+| P19 | held | Record: 3,554 checks in 54 jobs |
+| P20 | held | Record: 1,271 checks in 38 jobs |
+| P21 | held | Record: 3,229 checks in 84 jobs |
+| P22 | held | Probe `futile` held: TCP blocked between two halves: errors in time, all are kept, the fifth shrink fails |
+| P23 | held | Probe `absent` held: a member frees the group, or finalizes |
+| P24 | held | Record: 8,079 checks in 98 jobs |
+| P25 | held | Probe `many_nodes` held: on 128 emulated nodes only, one of which is paused, all others have the error in time |
+| P26 | held | Record: 399 checks in 48 jobs |
+| P27 | held | Record: 41,499 checks in 133 jobs |
+| P28 | held | Record: 324 checks in 29 jobs |
+| P29 | held | Record: 402,447 checks in 254 jobs |
+| P30 | held | Record: 120,363 checks in 37 jobs |
+| P31 | held | Record: 400 checks in 86 jobs |
+| P32 | held | Record: 134 checks in 47 jobs. Probe `left_out_rank_truncates_the_result` held |
+| P33 | held | Record: 15 checks in 15 jobs |
+| P34 | held | Record: 2,470 checks in 121 jobs. Probe `left_out_ranks_commit_blames_a_descriptor` held |
+| P35 | held | Record: 176,112 checks in 77 jobs |
+| P36 | held | Record: 1,951 checks in 64 jobs |
+| P37 | held | Record: 1,898 checks in 50 jobs |
+| P38 | held | Record: 1,226,195 checks in 254 jobs |
+| P39 | held | Record: 633,677 checks in 191 jobs |
+| P40 | held | Record: 1,076 checks in 175 jobs |
+| P41 | held | Record: 126,897 checks in 42 jobs |
+| P42 | held | Record: 42,718 checks in 126 jobs |
+| P43 | held | Record: 1,201 checks in 133 jobs |
+| P44 | held | Record: 19,463 checks in 133 jobs |
+| P45 | held | Record: 1,257 checks in 189 jobs |
+| P46 | **broke** | Record: 49,588 checks in 161 jobs, broken in 1 (seeds 52) |
+| P47 | held | Record: 120,944 checks in 170 jobs |
+| P48 | held | Record: 400 checks in 86 jobs |
+| P49 | held | Probe `firewall` held: a minority whose connections a firewall resets does not go on |
+| P50 | held | Record: 462 checks in 133 jobs |
+| P51 | held | Probe `deadline` held: a late rank is named, the barrier fails at SHOAL_DEADLINE=66s, nobody is left out |
+| P52 | held | Record: 830 checks in 131 jobs |
+| P53 | held | Record: 113,123 checks in 24 jobs |
+| P54 | held | Record: 254 checks in 254 jobs |
+| P55 | held | Probe `early` held: a rank killed before MPI_Init ends the job with 137 |
+| P56 | held | Probe `strangers` held: random bytes and idle callers on the job's own ports and rendezvous, in a private namespace |
+| P57 | not checked | Needs 512 real nodes. The transpose beside steps was checked for its results, not its speed |
+| P58 | held | Probe `budget` held: 3 threads and under 4 MiB of private memory, on 6 ranks only |
+| P59 | held | Probe `fortran` held: the three bindings mixed, with nonblocking sections, also under -fdefault-real-8. Probe `launchers` held: the same bits under Hydra and Open MPI's mpirun, and survivors go on under both. Probe `python` held: examples/python/ring.py ends on the same bits after losing a node. Not mpi4py's own tests |
+| P60 | held | Probe `status` held: status names a stopped rank, and tells another user nothing |
+| P61 | held | Record: 3,697 checks in 93 jobs |
+| P62 | held | Record: 7,623 checks in 100 jobs |
+| P63 | held | Record: 2,323 checks in 51 jobs |
+| P64 | held | Record: 399 checks in 48 jobs |
+| P65 | held | Record: 1,627 checks in 50 jobs |
+| P66 | held | Probe `computes` held: a receive, an agree and MPI_Finalize wait 12 to 15 s for a busy rank |
+| P67 | held | Probe `no_timeouts` held: a pause of 14 s is no failure with SHOAL_TIMEOUTS=off |
+| P68 | **broke** | Record: 2,149 checks in 87 jobs, broken in 1 (seeds 52) |
+| P69 | held | Probe `held_back` held: with one peer dead, MPI_Waitall and MPI_Sendrecv fail at once, a failed detach detaches, and a second communicator lists the rank |
+| P70 | held | Record: 1,961 checks in 54 jobs |
+| P71 | held | Record: 678 checks in 165 jobs |
+| P72 | held | Record: 3,752 checks in 94 jobs |
+| P73 | held | Record: 2,323 checks in 51 jobs |
+| P74 | held | Record: 107 checks in 20 jobs |
+| P75 | held | Record: 95 checks in 30 jobs |
+| P76 | held | Probe `signals` held: SIGUSR1 to the launcher reaches each rank once, and ends nothing |
+| P77 | held | Record: 671 checks in 127 jobs |
+| P78 | held | Probe `rails` held: one of two interfaces goes down for 8 s: exact sums, a warning, no error |
+| P79 | held | Probe `status` held: status names a stopped rank, and tells another user nothing |
+| P80 | held | Probe `refusals` held: an unsupported call, a bad value and an unknown setting |
+| P81 | held | Probe `fortran` held: the three bindings mixed, with nonblocking sections, also under -fdefault-real-8 |
+| P82 | held | Record: 26,447 checks in 130 jobs |
+| P83 | held | Record: 55,898 checks in 98 jobs |
+| P84 | held | Probe `unequal` held: one rank's SHOAL_DSCP, SHOAL_TIMEOUTS, SHOAL_TRANSPORT or SHOAL_VACANCIES differs |
+| P85 | held | Probe `crossed` held: MPI_Comm_create_group with different tags fails in time |
+| P86 | held | Probe `null` held: a barrier on MPI_COMM_NULL ends the job under MPI_ERRORS_RETURN |
+| P87 | held | Probe `changed` held: a changed pending send or sum gives the original or an error |
+| P88 | held | Probe `exits` held: an exit handler overwrites the buffer of a pending send |
+| P89 | held | Record: 8 checks in 2 jobs. Probe `held_back` held: with one peer dead, MPI_Waitall and MPI_Sendrecv fail at once, a failed detach detaches, and a second communicator lists the rank |
+| P90 | held | Record: 19,439 checks in 19 jobs |
+| P91 | held | Record: 3 checks in 3 jobs |
+| P92 | held | Record: 3 checks in 3 jobs |
+| P93 | held | Record: 18 checks in 8 jobs |
+| P94 | held | Probe `futile` held: TCP blocked between two halves: errors in time, all are kept, the fifth shrink fails |
+| P95 | **broke** | Record: 19 checks in 18 jobs, broken in 1 (seeds 52). Probe `freeing_after_an_agree_without_quorum_fails_all` broke |
+| P96 | held | Record: 732 checks in 44 jobs |
+| P97 | **broke** | Record: 96 checks in 95 jobs, broken in 1 (seeds 52). Probe `freeing_after_an_agree_without_quorum_fails_all` broke |
+| P98 | held | Record: 216 checks in 60 jobs |
+| P99 | held | Probe `outsider` held: mpi-ext.h, the older calls, and create_group beside a dead outsider |
+| P100 | held | Record: 924 checks in 193 jobs |
+| P101 | held | Record: 178 checks in 4 jobs |
+| P102 | held | Record: 41 checks in 41 jobs |
+| P103 | held | Record: 1,147 checks in 159 jobs |
+| P104 | held | Probe `freed` held: freed sends and receives of 4 MB are complete after MPI_Finalize |
+| P105 | held | Probe `held_back` held: with one peer dead, MPI_Waitall and MPI_Sendrecv fail at once, a failed detach detaches, and a second communicator lists the rank |
+| P106 | held | Record: 45,338 checks in 58 jobs. Probe `left_out_rank_truncates_the_result` held. Probe `manual` unstaged: recovery.md's commands for waves.f90 give the same output with a fault. Not `make demo` |
+| P107 | held | Record: 193 checks in 39 jobs |
+| P108 | held | Record: 2,196 checks in 58 jobs |
+| P109 | held | Record: 2,196 checks in 58 jobs |
+| P110 | held | Record: 247 checks in 37 jobs. Probe `left_out_ranks_commit_blames_a_descriptor` held |
+| P111 | held | Probe `loop_rules` held: a used world, a second loop, an unreceived message and a pass's own error each fail the job |
+| P112 | held | Record: 2 checks in 2 jobs. Probe `loop_rules` held: a used world, a second loop, an unreceived message and a pass's own error each fail the job |
+| P113 | held | Record: 1,774 checks in 42 jobs |
+| P114 | held | Record: 4,392 checks in 58 jobs |
+| P115 | held | Record: 1,839 checks in 42 jobs |
+| P116 | held | Record: 1,235 checks in 13 jobs |
+| P117 | held | Record: 1,539 checks in 31 jobs |
+| P118 | held | Probe `loop_memory` held: a rank with 4 MiB protected grows by four times that, and under 6 MiB more |
+| P119 | held | Record: 25 checks in 21 jobs |
+| P120 | held | Record: 65 checks in 6 jobs. Probe `both_lost` held: with two nodes of three lost, all go back to the disk's checkpoint and say so, and with none the loop fails |
+| P121 | held | Record: 4 checks in 4 jobs. Probe `stored` held: resuming on another layout works; without the setting, with other arguments or ranks, or a damaged or missing file it fails |
+| P122 | held | Probe `stored` held: resuming on another layout works; without the setting, with other arguments or ranks, or a damaged or missing file it fails |
+| P123 | held | Probe `other_spare` held: a spare with other arguments is refused, and a shrink works |
+| P124 | held | Probe `orphan` held: a spare goes on when all old members die as the rebuild returns |
+| P125 | held | Record: 12 checks in 12 jobs |
+| P126 | held | Record: 7,241 checks in 13 jobs |
+| P127 | held | Record: 6 checks in 6 jobs |
+| P128 | held | Probe `newcomers` held: a newcomer with other arguments or too many processes is refused |
+| P129 | held | Record: 5 checks in 5 jobs |
+| P130 | held | Record: 7,116 checks in 83 jobs |
+| P131 | held | Probe `syncs` held: a close calls fsync or fdatasync (strace); no power was cut |
+| P132 | held | Probe `full_disk` held: an ignored write to a full disk is printed, and fails the job |
+| P133 | held | Record: 3,111 checks in 101 jobs |
+| P134 | held | Record: 3,631 checks in 100 jobs |
+| P135 | held | Probe `local_locks_let_machines_overwrite_each_other` held |
+| P136 | held | Record: 50,096 checks in 98 jobs |
+| P137 | held | Record: 121 checks in 18 jobs |
+| P138 | held | Record: 7,805 checks in 98 jobs |
+| P139 | held | Probe `fabric` held: libfabric's tcp provider gives the same bits; with no adapter `ofi` fails and `auto` takes TCP. No RDMA |
+| P140 | held | Probe `fabric` held: libfabric's tcp provider gives the same bits; with no adapter `ofi` fails and `auto` takes TCP. No RDMA |
+| P141 | held | Probe `slow_link_costs_rdma_for_good` held |
+| P142 | held | Probe `exports` held: the library exports 664 MPI_ functions or more |
+| P143 | not checked | The named libraries take too long to build |
+| P144 | held | Probe `fortran` held: the three bindings mixed, with nonblocking sections, also under -fdefault-real-8 |
+| P145 | held | Probe `fortran` held: the three bindings mixed, with nonblocking sections, also under -fdefault-real-8 |
+| P146 | held | Probe `python` held: examples/python/ring.py ends on the same bits after losing a node. Not mpi4py's own tests |
+| P147 | not checked | Needs a Rust build of Shoal |
+| P148 | held | Probe `leftovers` held: a daemon left running, or output that cannot be written, fails the job |
+| P149 | held | Probe `machines` held: a missing machine gives status 2, and a used name is refused |
+| P150 | held | Probe `options` held: mpiexec warns of --mca and refuses an unknown flag |
+| P151 | held | Probe `slurm` held: the same bits under srun with pmi2 and pmix, block and cyclic |
+| P152 | held | Probe `batch_job_completes_without_a_lost_nodes_result` held |
+| P153 | held | Probe `launchers` held: the same bits under Hydra and Open MPI's mpirun, and survivors go on under both |
+| P154 | held | Probe `status` held: status names a stopped rank, and tells another user nothing |
+| P155 | held | Probe `reports` held: --report and --trace are written after a lost rank |
+| P156 | held | Probe `doctor` held: doctor passes this machine, and names a bad setting |
+| P157 | held | Probe `suspended` held: a pause of 14 s is no failure after suspend-timeouts |
+| P158 | held | Probe `old_binary` held: a binary built with release 0.1.0 recovers on this library |
+| P159 | held | Probe `stored_checkpoint_resumes` held |
+| P160 | held | Probe `moved` held: a copy of the folder builds and runs a program with its own library. No packages |
+| P161 | not checked | Probe `manual` unstaged: recovery.md's commands for waves.f90 give the same output with a fault. Not `make demo` |
+| P162 | held | Probe `strangers` held: random bytes and idle callers on the job's own ports and rendezvous, in a private namespace |
+| P163 | held | Probe `few_files` held: all pairs of 40 nodes exchange with 64 open files |
+| P164 | held | Probe `idle` held: an idle communicator takes under 1 MiB of address space |
+| P165 | held | Probe `explain` held: `shoal explain` lists the cheapest algorithm first. What runs was not observed |
+| P166 | held | Probe `overlap` held: a sum of 4 MB is complete at the first test after a sleep |
