@@ -340,15 +340,9 @@ $(NEXTEST):
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast
 
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
-SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-plan)
-LONG_SIMULATIONS := absences|conformance|crowds|damage|extremes|faults|links|miscarriages|multitudes|overlaps|plans|renewals|retries|roll_calls|spares
+SIMULATED := package(/^shoal-(sim|engine|agent|wire|plan)/)
 LONG_AGENT_TESTS := budget|delays|finalizing|losses|paused|reach|routes|second_reader|suspensions
-QUICK_JOBS := collectives|communicators|datatypes|errors|examples|fortran|install|interface|messages|objects|reductions|tidal|topologies|uneven|windows
-LONG := binary(endurance) | binary(launcher) | binary(flood) \
-	| binary(sim) & test(/^($(LONG_SIMULATIONS))::/) \
-	| package(shoal-engine) & test(/::tests::($(LONG_AGENT_TESTS))::/) \
-	| binary(suite) & not test(/^($(QUICK_JOBS))::/) \
-	| binary(suite) & test(/gibibyte|mebibyte|hundred_thousand|strided_buffer|scattered_buffers|run_ahead|with_one_copy|python_example|wait_out_an_outage/)
+LONG := test(/(^|::)long::/) | binary(endurance) | binary(launcher) | binary(flood) | package(/^shoal-(engine|agent)/) & test(/(^|::)tests::($(LONG_AGENT_TESTS))::/)
 
 # `make test long-tests` runs both sets in one pass, so that the short tests fill the gaps between the long ones.
 WITH_LONG := $(filter long-tests,$(MAKECMDGOALS))

@@ -4,7 +4,7 @@
 
 ## Members that never come
 
-Each of these was a documented limit, or a known fault. The seven tests of `crates/sim/tests/sim/absences.rs` (simulated), and
+Each of these was a documented limit, or a known fault. The seven tests of `crates/sim/tests/sim/failures/absent_members.rs` (simulated), and
 the one for `MPI_Comm_idup`, failed before the fixes.
 
 - **No deadline.** A late member sees from a collective's number that it is late. Neighbourhood collectives, musters and
@@ -56,7 +56,7 @@ seeds before the change. With it, 20,000 ordinary seeds, 3,000 with black holes 
 
 ## Two test changes, read by somebody who wrote neither
 
-**Wrong counts** (`crates/sim/tests/sim/uneven.rs`), to which a finalize was added. *Acceptable, but it lost a case.* A rank that
+**Wrong counts** (`crates/sim/tests/sim/collectives/uneven_counts.rs`), to which a finalize was added. *Acceptable, but it lost a case.* A rank that
 ends without finalizing has died, so one that reports that is right, and promise 1 asks for an error, not for its class.
 The assertion was unchanged. But nothing then covered ranks that exit on their error, as programs do. The test now runs
 both ways. Without the finalize all must get an error, the first a mismatch, and the others that or a death.

@@ -93,7 +93,7 @@ over: first ranks do so one by one, the others after them. A shrink that loses a
 a time. An abort was passed on each time that it was heard. Sets of seats are merged as runs, and travel as a bitmap if
 that is shorter. As distances alone the worst took 33 KB at 32,768, and a vote, which holds five, could overflow its datagram.
 
-Simulated by `crates/sim/tests/sim/multitudes.rs`: 1.4 ms round trip, 30 us a datagram on two shared cores, 1% loss, and first
+Simulated by `crates/sim/tests/sim/failures/hundreds_of_nodes.rs`: 1.4 ms round trip, 30 us a datagram on two shared cores, 1% loss, and first
 packets held for up to 6 ms a node, at most 3 s. Times run from the cut. Datagrams are all that the busiest process got.
 
 | Layout | Cut off | Last error | Shrunk, before | After | Datagrams, before | After |

@@ -332,7 +332,7 @@ leave out, so it is [a stated limit](../docs/design/channels.md#limits).
 
 ### What hostile tests then found
 
-The seeded workload shrinks only its whole group, so it could find none of the first three. All are simulated, and in `crates/sim/tests/sim/extremes.rs`.
+The seeded workload shrinks only its whole group, so it could find none of the first three. All are simulated, and in `crates/sim/tests/sim/failures/many_communicators.rs`.
 
 | Case | Before | The change |
 |---|---|---|

@@ -55,7 +55,7 @@ ever. So the data is copied and the message stays, until it is received or the g
 
 ## Evidence
 
-Simulated, in `crates/sim/tests/sim/founding.rs`: 200 kills or stops at random moments while groups are mustered, and 200
+Simulated, in `crates/sim/tests/sim/create/under_faults.rs`: 200 kills or stops at random moments while groups are mustered, and 200
 while two groups join and cross. Every survivor had its error within 10 s.
 
 The test on real processes found one fault. A send to `MPI_PROC_NULL` on a revoked communicator had the class of the

@@ -76,7 +76,7 @@ Three tests had been replaced, and the same reader, who had not written the chan
 |---|---|---|
 | `too_few` in [spares.rs](../tests/endurance/spares.rs): status 1 for 0 | As strict. The status is exact, and each survivor's and spare's own status is still counted from its parent's line | Unchanged |
 | `job_ends` in [checks.py](../tests/audit/checks.py): status 1 for 0 after an exit | **Weaker.** 0 had vouched for every process, but the first cause's 1 hides a survivor that fails later | `shoal run` counts later failures in a line. The check also requires that the launcher blames the culprit alone, and that all others come out of `MPI_Finalize` |
-| `abort.f90`, removed for [model.rs](../tests/suite/model.rs) | Stricter on logs, reports and I/O statements, but it **lost** the job of one rank and the abort through `mpi_f08` | Restored, beside the model |
+| `abort.f90`, removed for [fortran_logs.rs](../tests/suite/diagnosis/fortran_logs.rs) | Stricter on logs, reports and I/O statements, but it **lost** the job of one rank and the abort through `mpi_f08` | Restored, beside the model |
 
 The new test of a woken rank under Slurm at first lacked `--wait=0`, without which the tests' cluster ends a job a second after
 any task exits, even with 0. It has that flag now, as [recovery](../docs/recovery.md) prescribes, and keeps `--kill-on-bad-exit=1`.

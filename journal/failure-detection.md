@@ -44,7 +44,7 @@ A wrong first version had a deputy keep quiet until the member had answered once
 member directly, just when it could least bear them.
 
 For the same reason only three *heirs* go round a node's idle first rank, and only first ranks share suspicion.
-`crates/sim/tests/sim/crowds.rs` holds the 10 s at 1,024 members (simulated). The soak's groups are too small for any of this.
+`crates/sim/tests/sim/failures/waiting_crowds.rs` holds the 10 s at 1,024 members (simulated). The soak's groups are too small for any of this.
 
 ## Slow first packets
 
@@ -81,7 +81,7 @@ allowance had been hiding that. A witness is now probed for as long as it is sec
 **Problem.** The audit's seed 497 had two ranks wait 11.5 s at a cut link. A link outside the tree was probed only once a
 rank waited across it, and the first ranks at both its ends were still waiting for late ranks of their own nodes. So the
 error came 6.6 s after the *last* of those entered. The soak could not see this: its oracle holds a cut to doom a call
-only if it divides the whole group, since it does not know which links a plan needs. `crates/sim/tests/sim/links.rs` finds
+only if it divides the whole group, since it does not know which links a plan needs. `crates/sim/tests/sim/links/broken_while_computing.rs` finds
 out by running the call with nobody late.
 
 **Options**, weighed on paper.
@@ -111,7 +111,7 @@ kind of call passed, the slowest error after 9.3 s (simulated). Slow first packe
 ## Groups that only some members get
 
 **Problem.** In the audit's seed 501 a damaged frame failed `MPI_Intercomm_create` in one half. The other half had the new
-group, found that a member did not, and after 3 s took that for a free. `crates/sim/tests/sim/miscarriages.rs` damages one frame
+group, found that a member did not, and after 3 s took that for a free. `crates/sim/tests/sim/create/partial_failures.rs` damages one frame
 inside each kind of creation, and showed the same false cause after a duplication, a split and both kinds of muster
 (simulated). Only annexes were right, since they share their parent's verdict. By reading, it could be worse: a member that
 tried again answered that it was still expecting a group, and so would have been waited for until the deadline.
@@ -143,7 +143,7 @@ the call's own lane, so that opens none that the call would not. On up to 32 nod
 What is left cannot be had without work that grows: a late rank's counts are not known until it calls, so any of its
 node's links may be needed.
 
-Somebody else read the rewritten `crates/sim/tests/sim/links.rs` against the old one, and found it stricter. Every old trial is
+Somebody else read the rewritten `crates/sim/tests/sim/links/broken_while_computing.rs` against the old one, and found it stricter. Every old trial is
 still there, with the same seed, times and count of errors. Black holes, more late ranks, new calls and a pause were added.
 
 ## A caller in the kernel

@@ -44,4 +44,4 @@ have needed all of the job to hear of every shrink.
   calls, with the next one's inputs all there, and that is quicker than its own service thread. A late success also has the
   exact result, so no check of results objects.
 
-[left_out.rs](../tests/suite/left_out.rs) looks only at what programs and launchers print.
+[left_out.rs](../tests/suite/failures/left_out.rs) looks only at what programs and launchers print.

@@ -8,7 +8,7 @@
 |---|---|---|
 | 82b90a2 | In weather, the 60 s of a call left out one member's timeouts, in every seed | The plain 60 s are back, [in every seed](#the-simulator-as-a-whole) |
 | 39ac684, 969e86c | Five budgets of packets while a call is stalled | They stay: the old figures held only because errors came late, and the 10 s come first. The simulated peaks are now 829 of 840, 3,494 of 3,500 and 640 of 650 a second, and the fourth limit is down again from 285 to 230. [On the wire](control-packets.md) 48 nodes sent 225 of 234 |
-| 7a1bb25, 7b2524e | Exit handlers that call a barrier before they collect a collective exited with 0, not 1 | The old cases are back in [exiting.rs](../tests/suite/exiting.rs), and pass since collectives have [seals](bugs/sealed-collectives.md) |
+| 7a1bb25, 7b2524e | Exit handlers that call a barrier before they collect a collective exited with 0, not 1 | The old cases are back in [requests_at_exit.rs](../tests/suite/messages/requests_at_exit.rs), and pass since collectives have [seals](bugs/sealed-collectives.md) |
 | Older | The flood of 4,095 senders allowed its receiver 64 MiB | 24, like the small ones. At c292fd0 it grew by under 8 |
 
 The program of 7b2524e ignored what `MPI_Request_get_status` returned, and so took an error for wrong data. It now looks.
@@ -30,9 +30,9 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | Commit | What it excuses | Was the old check wrong? |
 |---|---|---|
 | 41f3235 | A group's majority may get an error from a vote, if ranks that have left it are out of reach and the job has no majority | Yes. It demanded the very rule by which [both sides of a partition went on](bugs/crossed-evictions.md), and one side comes before availability. A group that no fault has touched is still excused nothing |
-| 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [futility.rs](../crates/sim/tests/sim/futility.rs) does |
+| 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [lasting_broken_link.rs](../crates/sim/tests/sim/recovery/lasting_broken_link.rs) does |
 | 8cdcb5c | Damage to a paused process's frames counts from its waking | No, though it seemed so. [The old check is back](#the-simulator-as-a-whole) |
-| 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [swaps.rs](../crates/sim/tests/sim/swaps.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
+| 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [sendrecv_peers.rs](../crates/sim/tests/sim/failures/sendrecv_peers.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
 
 ### A second reading of six later changes
 
@@ -173,7 +173,7 @@ Two checks in `mistakes` of files.c now ask for the class of their errors, since
 
 ## A spoilt collective that may still be exact
 
-Two tests in [exiting.rs](../tests/suite/exiting.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. One was new.
+Two tests in [requests_at_exit.rs](../tests/suite/messages/requests_at_exit.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. One was new.
 The other, `a_collective_whose_buffer_was_freed_before_a_failing_exit_fails`, was older, and had been an expected failure. On crowded cores one got the exact result in 8 runs of 50 (measured), since its data had left before it was spoilt.
 That keeps the promise, so the tests were wrong. They now accept either outcome with that buffer, and demand the error with one ten times as long. Wrong data fails both.
 Somebody who did not write the change read it, and found it as strict.
@@ -188,20 +188,20 @@ Each promise has its old strength again, or more. What breaks it is a bug, with 
 
 | The exception that has gone | Its test |
 |---|---|
-| A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/sim/mismatches.rs) |
+| A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/sim/collectives/mismatches.rs) |
 | Valid calls fail after rejected ones, or "unless all members made as many such calls". Agree and shrink were only never refused "for an earlier error" | [A new one](../tests/known/valid_call_fails_after_an_invalid_one/README.md), and that of the wrong match, [since mended](invalid-handles.md) |
 | An unsupported collective closes its communicator only at the next call | A new one, [since mended](invalid-handles.md) |
-| Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/sim/retries.rs) |
+| Valid calls fail after crossed ones | [random_series.rs](../crates/sim/tests/sim/create/random_series.rs) |
 | Crossed calls wait for the deadline if there is another thread | [A new one](../tests/known/crossed_calls_wait_for_the_deadline/README.md) |
 | The fifth shrink on a broken link fails | [A new one](../tests/known/fifth_shrink_is_refused/README.md) |
 | A cut-off rank's abort ends its side | [A new one](../tests/known/cut_off_abort_ends_its_side/README.md) |
 | Some waits outlast a finalized peer | [Of a wait for any](../tests/known/waitany_outlasts_a_finalized_peer/README.md), and [of tests and threads](../tests/known/orphan_waits_for_the_deadline/README.md) |
-| `MPI_Sendrecv` keeps its error after 16 copies | [compounds.rs](../crates/sim/tests/sim/compounds.rs) |
+| `MPI_Sendrecv` keeps its error after 16 copies | [compound_requests.rs](../crates/sim/tests/sim/collectives/compound_requests.rs) |
 | An exit handler's requests can fail | [Its own](../tests/known/exit_handler_cannot_finish_request/README.md) |
 | Some slow links are taken for broken | [repairs.rs](../crates/transport/src/channel/tests/repairs.rs), [full_links.rs](../crates/transport/src/channel/tests/full_links.rs) |
 | Late errors, such as of damage during a pause | Each has its own line |
 | Hydra and programs that need a wrapper | [Its own](../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) |
-| A late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/sim/reminders.rs), [roll_calls.rs](../crates/sim/tests/sim/roll_calls.rs) |
+| A late leader fails healthy groups, and a member can be hidden | [invalid_arguments.rs](../crates/sim/tests/sim/create/invalid_arguments.rs), [stalled_calls.rs](../crates/sim/tests/sim/create/stalled_calls.rs) |
 
 ### What stays changed
 

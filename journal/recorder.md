@@ -51,7 +51,7 @@ has. A silence has used up to 7.7 s of the 10, so then the whole inquest gets 0.
 which 1,024 ranks on 2 cores may need. Under load the price of a missed limit is an extra report, at most one a node.
 A rank that was left out never asks for the floor: the job goes on, and may need it later.
 
-Measured in `tests/suite/inquest.rs`, on a busy machine: one report each for a killed node, a killed rank and a
+Measured in `tests/suite/diagnosis/crash_report.rs`, on a busy machine: one report each for a killed node, a killed rank and a
 mismatch at 1,024 ranks, also on 2 cores; one for each side of a cut; one when all three common clerks were killed.
 
 Under Hydra, when a rank is killed, the report races with the launcher, as the old lines did: it came out in one run of

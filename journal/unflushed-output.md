@@ -23,7 +23,7 @@ The cost is that a thread which never answers holds up the abort, and the saving
 
 The wait stays short after a silence, which has used most of the 10 s. So it does at a signal or a crash, where the others hear only of the death, and the engine cannot be trusted to tell them sooner.
 
-What is still lost is [a stated limit](../docs/promises.md#what-is-not-promised), and [tests](../tests/suite/saving.rs) hold that the status is not 0.
+What is still lost is [a stated limit](../docs/promises.md#what-is-not-promised), and [tests](../tests/suite/diagnosis/output_at_crash.rs) hold that the status is not 0.
 
 Both are known issues, with [a test of a runtime](../tests/known/output_lost_at_abort) and [one of a writer](../tests/known/starved_writer_loses_its_buffer). Neither has a whole fix.
 A thread can go without a core for longer than any wait, and the wait must end for the others to have their errors. An unknown runtime is flushed only by its exit handlers, and [running those wrote false text](bugs/interrupted-output.md).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It stays pending across passes, and is then saved, removed or abandoned.
 
-**Test.** `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job` in [checkpoints.rs](../../tests/suite/checkpoints.rs) holds the cause. No test fills a disk.
+**Test.** `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs) holds the cause. No test fills a disk.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Each rank writes out its streams and units, and all meet, before the next pass.
 
-**Test.** `a_sample_of_crashes_leaves_the_output_exact` in [mishaps.rs](../../tests/suite/mishaps.rs).
+**Test.** `a_sample_of_crashes_leaves_the_output_exact` in [mishaps.rs](../../tests/suite/recovery/mishaps.rs).
 
 **Cost.** A barrier in each pass.

@@ -10,6 +10,6 @@ Cases: `abort_has_status_of_a_recovered_crash`.
 
 **Fix.** A rank names them before it aborts.
 
-**Test.** `an_abort_keeps_its_code_after_a_crash_that_the_job_recovered_from` in [exit_status.rs](../../tests/suite/exit_status.rs).
+**Test.** `an_abort_keeps_its_code_after_a_crash_that_the_job_recovered_from` in [exit_status.rs](../../tests/suite/launch/exit_status.rs).
 
 **Cost.** None.

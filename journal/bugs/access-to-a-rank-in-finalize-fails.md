@@ -8,6 +8,6 @@
 
 **Fix.** It does not retire while it has a server. The rank answers only that its program will send nothing more. That fails a wait for its signal or its lock, but not for its engine's reply.
 
-**Test.** `a_rank_serves_its_window_while_it_waits_in_finalize` in tests/suite/one_sided.rs.
+**Test.** `a_rank_serves_its_window_while_it_waits_in_finalize` in tests/suite/files_and_windows/one_sided.rs.
 
 **Cost.** None.

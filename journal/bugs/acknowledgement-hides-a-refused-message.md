@@ -8,6 +8,6 @@
 
 **Fix.** A wildcard that finds nothing counts every living peer whose channel is broken. So does one that still waits after a shrink.
 
-**Test.** `no_acknowledgement_hides_a_message_that_a_wildcard_cannot_get` in crates/sim/tests/sim/finalizing.rs.
+**Test.** `no_acknowledgement_hides_a_message_that_a_wildcard_cannot_get` in crates/sim/tests/sim/failures/finalizing.rs.
 
 **Cost.** Such a program fails even if that peer sent nothing. It should go on with the new communicator, or revoke the old one.

@@ -13,7 +13,7 @@ An abort in doubt goes into the ledger with a mark. A node takes it only if it i
 
 left_out_rank_keeps_succeeding stays as it is: a group that lies wholly on one side has no failed member that it could know of, and carries on.
 
-**Test.** `tests/suite/doubt.rs`.
+**Test.** `tests/suite/failures/cut_off_ranks.rs`.
 
 **Cost.** In doubt, starting a collective with a member that is not heard blocks for up to 8 s, even if the call is nonblocking. A member that is sure pays nothing.
 An abort in doubt also ends the idle spares on its side. The view and the ledger each have a new field.

@@ -15,4 +15,4 @@ Found by a model that wrote none of the code, testing recovery. It is open.
 
 Shoal does the last. To wait for most of the 30 s first was not built: it would only move the length of the outage that shows this from 9 s to under 30.
 
-**Test.** `nor_one_that_goes_straight_on_to_a_shrink` in `crates/sim/tests/sim/outages.rs` is expected to fail. The test before it repeats the agree, as the manual's recipe does, and loses nobody. Nor did that recipe in 60 outages of real jobs.
+**Test.** `nor_one_that_goes_straight_on_to_a_shrink` in `crates/sim/tests/sim/recovery/outages.rs` is expected to fail. The test before it repeats the agree, as the manual's recipe does, and loses nobody. Nor did that recipe in 60 outages of real jobs.

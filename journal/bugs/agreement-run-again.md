@@ -8,7 +8,7 @@ Cases: none. It was [a suspicion](suspicions-forgotten.md).
 
 **Fix.** A member that the old proposal counted can have left only with the decision. Once the proposer knows that, it announces what a waiting member's node has accepted. [The design](../../docs/design/failures.md#agreement) says why that is the decision.
 
-**Test.** `a_member_that_missed_a_decision_gets_it_though_the_others_have_forgotten_the_group` in crates/sim/tests/sim/forgotten.rs now also holds that nobody is left out.
+**Test.** `a_member_that_missed_a_decision_gets_it_though_the_others_have_forgotten_the_group` in crates/sim/tests/sim/create/forgotten_groups.rs now also holds that nobody is left out.
 
 **Cost.** None is known. No packet has changed.
 

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing messages and collectives.
 
 **Fix.** Alltoallw has its own, on intercommunicators too.
 
-**Test.** `alltoallv_does_not_match_alltoallw`, in `tests/suite/uneven.rs`.
+**Test.** `alltoallv_does_not_match_alltoallw`, in `tests/suite/collectives/uneven_counts.rs`.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing Fortran. Case: `another_th
 
 **Fix.** The copy is refused unless a call has finished with that very request, window or file.
 
-**Test.** `another_threads_calls_do_not_hide_a_temporary_copy` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `another_threads_calls_do_not_hide_a_temporary_copy` in [fortran.rs](../../tests/suite/interface/fortran.rs).
 
 **Cost.** A lock in each wait of a program that makes nonblocking calls without an interface; not timed.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `array_from
 
 **Fix.** Such a file gets C descriptors from [the plug-in](../fortran-buffers.md#the-plug-in).
 
-**Test.** The cell `assumed_rank/mpi_f08/irecv` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`. Also `valid_calls_that_look_like_refused_ones_work` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** The cell `assumed_rank/mpi_f08/irecv` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`. Also `valid_calls_that_look_like_refused_ones_work` in [fortran.rs](../../tests/suite/interface/fortran.rs).

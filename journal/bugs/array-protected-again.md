@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** A name that the checkpoint has with no bytes begins the pass as protected with a count of 0.
 
-**Test.** `a_name_that_had_a_count_of_0_restores_nothing_after_a_recovery` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_name_that_had_a_count_of_0_restores_nothing_after_a_recovery` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

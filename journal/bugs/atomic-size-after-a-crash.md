@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to files.
 
 **Fix.** The size is given if the lock is free and unmarked, since no write is then half done.
 
-**Test.** `survivors_get_the_size_of_a_file_in_atomic_mode` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `survivors_get_the_size_of_a_file_in_atomic_mode` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

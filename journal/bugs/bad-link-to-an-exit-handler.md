@@ -8,7 +8,7 @@ Case: seed 29031 of the audit.
 
 **Fix.** With a status of 0, any first call would have let the requests go on. So they now go on at once, if every one has a copy and [seals](sealed-collectives.md) vouch for it.
 
-**Test.** `requests_go_on_while_a_handler_computes_if_the_status_is_0` in [exiting.rs](../../tests/suite/exiting.rs) fails without the fix. Seed 29031 has its error after 8.4 s (measured, one run).
+**Test.** `requests_go_on_while_a_handler_computes_if_the_status_is_0` in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs) fails without the fix. Seed 29031 has its error after 8.4 s (measured, one run).
 
 **Cost.** None measured. The others may now get the exact data of a rank that exits with 0 and never finalizes, where they got an error.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Whoever fails to start a program checks it, and names it and the host.
 
-**Test.** `a_missing_working_directory_is_named` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `a_missing_working_directory_is_named` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.

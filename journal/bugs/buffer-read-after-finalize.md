@@ -11,7 +11,7 @@ as long as its lender lives.
 **Fix.** Both ways of ending go through `end_finalizing`, which ends every unfinished send and collective and so recalls their loans.
 The receiver's read then fails, and its receive gets an error.
 
-**Test.** `a_sender_that_finalizes_without_its_receiver_takes_its_buffer_back` in `crates/sim/tests/sim/loans.rs`, which failed before the fix.
+**Test.** `a_sender_that_finalizes_without_its_receiver_takes_its_buffer_back` in `crates/sim/tests/sim/collectives/single_copy.rs`, which failed before the fix.
 
 **Cost.** One pass over the groups in `MPI_Finalize`; not measured.
 

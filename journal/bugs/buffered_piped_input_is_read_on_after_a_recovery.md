@@ -10,7 +10,7 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** gfortran begins each `READ` of standard input with `fflush(stdin)`, which resets that stream's offset. A pipe has no use for the offset, so the loop puts a mark there.
 
-**Test.** `a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix.
+**Test.** `a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it` in [streams.rs](../../tests/suite/recovery/streams.rs), whose job was seen to fail without the fix.
 
 **Cost.** In the loop, `ftell` of a piped `stdin` fails with `EINVAL` in place of `ESPIPE`.
 

@@ -16,7 +16,7 @@ collective. Between two sides, the claims hold the operator, everybody who faces
 of counts, and a call with a list is another call than one without. A user's element of 510 bytes or more is hashed into the signature, where it was
 taken modulo 509.
 
-**Test.** `tests/suite/mismatches.rs`, the cases `makers`, `shapes`, `unpaired_edges`, `element_sizes` and `sides`.
+**Test.** `tests/suite/collectives/mismatches.rs`, the cases `makers`, `shapes`, `unpaired_edges`, `element_sizes` and `sides`.
 
 **Cost.** Signatures have new names, so the protocol has changed. A split gathers 24 bytes a rank where it gathered 16.
 `MPI_Dist_graph_create_adjacent` has one more allgather, and allgatherv and reduce-scatter between sides one more barrier. Not measured.
@@ -24,4 +24,4 @@ The report counts these calls' collectives no longer, and shows no byte count fo
 
 **Attacked.** A second reader ran a legal program whose ranks differ wherever MPI allows: true flags of different values, disjoint and empty groups, arguments that count only at a root or leader,
 other datatypes of the same signature, large users' elements, persistent exchanges started in different orders, ranks with no neighbours that run ahead, and 3,000 runs of exchanges behind a late rank. Nothing was refused.
-The change to `crates/sim/tests/sim/founding.rs` only follows the new arguments, and drops no check.
+The change to `crates/sim/tests/sim/create/under_faults.rs` only follows the new arguments, and drops no check.

@@ -14,7 +14,7 @@ message to be forgotten. The receiver forgot it before the sender knew, and did 
 **Fix.** Only the receiver's answer ends a retracted send, and there always is one: a pull, `Claimed` or `Retracted`. After the last,
 the receiver matches nothing behind the message until the sender confirms. The header of `mailbox/mod.rs` draws it.
 
-**Test.** `crates/sim/tests/sim/cancelling.rs` has one for each. All three failed before the fix. A fourth cancels sends and receives at random.
+**Test.** `crates/sim/tests/sim/messages/cancelling.rs` has one for each. All three failed before the fix. A fourth cancels sends and receives at random.
 
 **Cost.** Two new frames. A cancellation holds up that sender's later messages for one round trip. A cancelled send that a probe has
 matched is copied, whatever its size. Matching checks one more empty set; not measured.

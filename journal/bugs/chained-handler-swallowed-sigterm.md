@@ -11,6 +11,6 @@ Cases: `chained_handler_swallows_sigterm`.
 **Fix.** The library stands in for `sigaction` and `signal`, and shows the action that it replaced. To put that back puts Shoal's handler back.
 Having the launcher ask for the output to be saved was rejected, since other launchers would then lose it.
 
-**Test.** `a_handler_that_obeys_the_earlier_action_for_sigterm_ends_the_job` in [exit_status.rs](../../tests/suite/exit_status.rs).
+**Test.** `a_handler_that_obeys_the_earlier_action_for_sigterm_ends_the_job` in [exit_status.rs](../../tests/suite/launch/exit_status.rs).
 
 **Cost.** Three more exported names. A program that loads the library with `dlopen` still sees the handler.

@@ -11,6 +11,6 @@ The fragments of a blocking send still leave in place.
 
 Summing the kept frame again before it is resent would be cheaper. But each change would still reset a connection, and be blamed on the link.
 
-**Test.** `a_buffer_that_changes_as_it_leaves_does_not_look_like_a_damaged_link`, in `tests/suite/seals.rs`.
+**Test.** `a_buffer_that_changes_as_it_leaves_does_not_look_like_a_damaged_link`, in `tests/suite/messages/buffer_guards.rs`.
 
 **Cost.** One more copy of each short message between nodes, and up to two of each fragment of a nonblocking send.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It syncs every regular file that is open for writing, whoever opened it.
 
-**Test.** `a_sample_of_losses_of_power_loses_nothing` in [mishaps.rs](../../tests/suite/mishaps.rs).
+**Test.** `a_sample_of_losses_of_power_loses_nothing` in [mishaps.rs](../../tests/suite/recovery/mishaps.rs).
 
 **Cost.** Commits sync; [the figures](../commits-and-files.md).

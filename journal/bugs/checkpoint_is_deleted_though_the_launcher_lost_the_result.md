@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing checkpoints.
 
 **Fix.** Before a rank signs out of the checkpoint's folder, it asks the launcher for a receipt for its output. Without one, the checkpoint stays. Leaving the removal to the launcher was rejected: a script's second program would find the first one's checkpoint.
 
-**Test.** `the_checkpoint_stays_if_the_launcher_cannot_write_the_result` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `the_checkpoint_stays_if_the_launcher_cannot_write_the_result` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 The first version took an unread reply for a refusal under `shoal srun`, and so kept every job's checkpoint. `a_job_that_succeeds_under_slurm_leaves_no_checkpoint` holds that.
 
 **Cost.** With checkpoints on disk, `MPI_Finalize` waits for a reader that has stalled.

@@ -11,6 +11,6 @@ The list is made of file locks, so it has orphans and grandchildren, and no pid 
 
 A private copy at every fork would be shorter, but would lose the stores of a healthy rank's workers without a word. A walk of the process tree misses orphans.
 
-**Test.** `the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed`, in `tests/suite/window_completion.rs`.
+**Test.** `the_stores_of_a_ranks_offspring_are_seen_until_it_has_failed`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** About a dozen system calls for each fork, while the rank shares a window. A child from a raw `clone` or `_Fork` runs no handler, and so is not listed.

@@ -1,6 +1,6 @@
 # `shoal status` named each node's first rank as a straggler
 
-**How it showed.** `a_link_that_is_narrow_or_long_is_named_whatever_the_program_sends_and_no_rank_is`, in [status.rs](../../tests/suite/status.rs), failed in a run of CI at a99b10d on a busy machine.
+**How it showed.** `a_link_that_is_narrow_or_long_is_named_whatever_the_program_sends_and_no_rank_is`, in [status.rs](../../tests/suite/diagnosis/status.rs), failed in a run of CI at a99b10d on a busy machine.
 In a job that only transposes, the first ranks of all 16 nodes were said to be 69 to 138 µs late for each collective. The test is right, and is unchanged.
 
 **Cause.** A rank is late if it spends longer between its calls than the others. But a call's return was recorded before the library had done its chores: giving memory back, and handing unfinished work to the service thread.

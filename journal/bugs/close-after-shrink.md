@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to files.
 
 **Fix.** After a recovery, a close that fails for a fault is not held against the job. A rank's own failed sync still is.
 
-**Test.** `closing_a_file_after_a_recovery_fails_the_job_only_if_the_disk_fails` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `closing_a_file_after_a_recovery_fails_the_job_only_if_the_disk_fails` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

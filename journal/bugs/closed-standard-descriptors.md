@@ -9,7 +9,7 @@ Case: `closed_stdout_kills_rank`.
 **Fix.** [Stand-ins](../../crates/os/src/descriptor.rs) fill the closed ones at the start of `MPI_Init`, and again before each later descriptor
 is made. They fail a read or a write as a closed one does. A descriptor that still comes out below 3 is moved up.
 
-**Test.** [closed.rs](../../tests/suite/closed.rs).
+**Test.** [closed_descriptors.rs](../../tests/suite/launch/closed_descriptors.rs).
 
 **Cost.** Three system calls for each new connection, not measured. A program that closes a standard descriptor and much later expects `open`
 to return that number may find a stand-in there; `dup2` and `freopen` work.

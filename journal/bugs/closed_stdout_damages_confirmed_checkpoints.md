@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** The files are opened through `above_standard`.
 
-**Test.** `a_closed_standard_output_never_leads_into_a_checkpoint` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_closed_standard_output_never_leads_into_a_checkpoint` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** Three more system calls for each file.

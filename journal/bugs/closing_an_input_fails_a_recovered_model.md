@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** A parked stream gets one newline as buffered input, in a page that is not mapped in. Only a read touches it, and the kernel remembers that. glibc's markers were rejected, since most seeks keep them.
 
-**Test.** `a_stream_that_was_not_read_after_a_recovery_may_be_closed` and `rewinding_at_a_false_end_hides_no_read` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_stream_that_was_not_read_after_a_recovery_may_be_closed` and `rewinding_at_a_false_end_hides_no_read` in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** A page for each parked stream and recovery. A pass that rewinds only once it meets the end is now refused.
 

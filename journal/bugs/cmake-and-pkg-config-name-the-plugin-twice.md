@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `cmake_and_
 
 **Fix.** It names a link of another name. Whichever starts first drops both.
 
-**Test.** `the_fortran_flags_of_cmake_and_of_pkg_config_go_together` in [install.rs](../../tests/suite/install.rs).
+**Test.** `the_fortran_flags_of_cmake_and_of_pkg_config_go_together` in [install.rs](../../tests/suite/interface/install.rs).

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `cmake_with
 
 **Fix.** Nothing is wrapped, since [the plug-in](../fortran-buffers.md#the-plug-in) runs inside the compiler proper.
 
-**Test.** `cmake_builds_a_widened_model_that_cxx_links_with_plain_compilers_or_the_wrappers` in [install.rs](../../tests/suite/install.rs).
+**Test.** `cmake_builds_a_widened_model_that_cxx_links_with_plain_compilers_or_the_wrappers` in [install.rs](../../tests/suite/interface/install.rs).

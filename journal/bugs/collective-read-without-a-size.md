@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** If that is 0, each rank reads by itself.
 
-**Test.** `a_collective_read_gets_the_data_of_a_file_without_a_size` in tests/suite/file_losses.rs.
+**Test.** `a_collective_read_gets_the_data_of_a_file_without_a_size` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** None.

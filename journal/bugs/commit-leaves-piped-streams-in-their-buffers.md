@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the clients.
 
 **Fix.** Every stream that holds text for a descriptor is flushed.
 
-**Test.** `a_commit_writes_out_a_stream_that_leads_to_a_pipe`, in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_commit_writes_out_a_stream_that_leads_to_a_pipe`, in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** A commit waits for a pipe that is full, and fails if its reader has gone.

@@ -8,6 +8,6 @@ Case: `commit_leaves_reopened_stdout_in_its_buffer`. Found by a model that wrote
 
 **Fix.** If they are regular files, it treats them like any other.
 
-**Test.** In [streams.rs](../../tests/suite/streams.rs), seen to fail without the fix: `a_commit_writes_out_a_reopened_standard_output`.
+**Test.** In [streams.rs](../../tests/suite/recovery/streams.rs), seen to fail without the fix: `a_commit_writes_out_a_reopened_standard_output`.
 
 **Cost.** A log that a wrapper or a launcher gives a rank as a regular file cannot be told from a result. Each commit syncs it, and ends the job if it cannot be written.

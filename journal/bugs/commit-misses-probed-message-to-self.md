@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A commit refuses any live `MPI_Message`.
 
-**Test.** `a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** None known.

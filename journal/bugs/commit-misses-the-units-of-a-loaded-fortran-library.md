@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the clients.
 
 **Fix.** The runtimes are sought among all loaded objects, as at an abort, and each is served.
 
-**Test.** `a_commit_writes_out_each_unit_of_a_library_that_was_loaded_locally`, in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_commit_writes_out_each_unit_of_a_library_that_was_loaded_locally`, in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** A recovery now closes the units that such a library has opened in the pass, as it does a program's.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** A fence and a message from the target count too, and windows are told apart. A message that the target had sent before its restore is wrongly taken for such a sign.
 
-**Test.** `an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** One load in each receive.

@@ -8,6 +8,6 @@ Case: `commit_skips_a_file_whose_disk_has_failed`. Found by a model that wrote n
 
 **Fix.** Only `EBADF` means that. Any other error on a descriptor that is open for writing fails the commit.
 
-**Test.** In [streams.rs](../../tests/suite/streams.rs), seen to fail without the fix: `a_commit_fails_if_a_file_system_has_failed`.
+**Test.** In [streams.rs](../../tests/suite/recovery/streams.rs), seen to fail without the fix: `a_commit_fails_if_a_file_system_has_failed`.
 
 **Cost.** A deleted scratch file on such a disk also ends the job.

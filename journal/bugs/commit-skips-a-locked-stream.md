@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The commit waits, and fails once the stream has stood still for 8 s.
 
-**Test.** `a_commit_waits_for_a_stream_that_another_thread_has_locked` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_commit_waits_for_a_stream_that_another_thread_has_locked` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** The standard units are tried first.
 
-**Test.** `a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_commit_with_both_outputs_in_one_file_outlives_another_threads_internal_write` in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** None. The search itself [was mended later](commit_crashes_for_a_file_that_is_open_twice.md).

@@ -9,6 +9,6 @@ It kept those out of its way by opening all free numbers, and so missed one that
 
 **Fix.** The search opens nothing. A leftover unit was never opened, so `INQUIRE` gives its `SHARE` as `DENYRW`, and it is skipped.
 
-**Test.** `a_commit_with_one_file_on_several_units_outlives_another_threads_internal_write` in [streams.rs](../../tests/suite/streams.rs). Its job was seen to crash without the fix.
+**Test.** `a_commit_with_one_file_on_several_units_outlives_another_threads_internal_write` in [streams.rs](../../tests/suite/recovery/streams.rs). Its job was seen to crash without the fix.
 
 **Cost.** The search also skips a unit that is opened with `NEWUNIT=` and the extension `SHARE='DENYRW'`. That matters only if the program breaks its own request, and opens that file again.

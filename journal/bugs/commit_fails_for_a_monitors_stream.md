@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** Only streams with unwritten text are waited for, and a reader that has gone is left to the program.
 
-**Test.** `a_stream_to_a_monitor_fails_no_commit` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_stream_to_a_monitor_fails_no_commit` in [streams.rs](../../tests/suite/recovery/streams.rs).

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** That type is taken too.
 
-**Test.** `an_integer_of_a_selected_kind_can_be_compared_and_swapped`, in `tests/suite/window_completion.rs`.
+**Test.** `an_integer_of_a_selected_kind_can_be_compared_and_swapped`, in `tests/suite/files_and_windows/one_sided_completion.rs`.

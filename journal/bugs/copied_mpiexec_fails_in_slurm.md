@@ -8,6 +8,6 @@
 
 **Fix.** That word is looked at first, and is now `--shoal-task`, which is no program's name.
 
-**Test.** `a_copy_of_mpiexec_starts_its_tasks` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `a_copy_of_mpiexec_starts_its_tasks` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** None.

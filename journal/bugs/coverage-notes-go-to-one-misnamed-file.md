@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `coverage_n
 
 **Fix.** It drops only the first.
 
-**Test.** `the_plug_in_leaves_the_names_of_gfortrans_other_outputs_alone` in [install.rs](../../tests/suite/install.rs).
+**Test.** `the_plug_in_leaves_the_names_of_gfortrans_other_outputs_alone` in [install.rs](../../tests/suite/interface/install.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing outages. Case: `crash_in_a
 
 **Fix.** `announce_end` repeats the news until some node has acknowledged it, or the outage deadline has passed. A machine's launcher stays for that, and says so.
 
-**Test.** `deaths_during_a_cut_are_confirmed_when_it_heals` in [agent.rs](../../tests/suite/agent.rs), and `test_crash_in_a_short_cut` in [test_faults.py](../../tests/network/test_faults.py).
+**Test.** `deaths_during_a_cut_are_confirmed_when_it_heals` in [node_agent.rs](../../tests/suite/failures/node_agent.rs), and `test_crash_in_a_short_cut` in [test_faults.py](../../tests/network/test_faults.py).
 
 **Cost.** If ranks crash while cut off, and the other machines are gone for good, their launcher or witness stays until `SHOAL_OUTAGE_DEADLINE` and 30 s have passed. A signal ends it at once. A launcher does not stay for ranks that exited after their error for the cut.

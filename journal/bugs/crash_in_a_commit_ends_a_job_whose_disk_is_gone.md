@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** If a survivor has planned its write and never begun it, the checkpoint can never be whole. It is then abandoned in the background, only to free its room.
 
-**Test.** `a_recovery_from_a_crash_in_a_commit_needs_no_disk` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_recovery_from_a_crash_in_a_commit_needs_no_disk` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** One more collective in a recovery that goes back beyond a pending checkpoint.

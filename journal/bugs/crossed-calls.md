@@ -11,7 +11,7 @@ Both calls fail. Each rank also rejects the other's call, so that its other memb
 
 With another thread there is no such proof, since that one may yet make the matching call. Longer cycles, and several ranks with wrong labels that enter seconds apart, may still wait for the deadline.
 
-**Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/sim/reminders.rs`, which failed before the fix.
+**Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/sim/create/invalid_arguments.rs`, which failed before the fix.
 
 **Cost.** Protocol: a reminder has two more flags, and there is one more cause of errors. A stalled `MPI_Comm_create_group` sends a reminder on each edge every 4 s. Time not measured.
 
@@ -29,7 +29,7 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Fix.** A reminder says how many collectives its sender has started. A receiver that is blocked in a later one which splits the parent, and has no other thread, closes the parent.
 
-**Test.** `a_muster_that_meets_a_split_of_its_parent_fails_both` in `crates/sim/tests/sim/reminders.rs` fails without the fix.
+**Test.** `a_muster_that_meets_a_split_of_its_parent_fails_both` in `crates/sim/tests/sim/create/invalid_arguments.rs` fails without the fix.
 
 **Cost.** Protocol: a reminder has one more number.
 
@@ -39,7 +39,7 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Fix.** A blocking call tells the engine which request it cannot return without. No collective ends before every member has entered it, so that replaces the test for a split.
 
-**Test.** `a_muster_that_meets_a_duplication_of_its_parent_fails_both` and the one after it in `crates/sim/tests/sim/reminders.rs`. Real ranks have the error after 4.4 s (measured).
+**Test.** `a_muster_that_meets_a_duplication_of_its_parent_fails_both` and the one after it in `crates/sim/tests/sim/create/invalid_arguments.rs`. Real ranks have the error after 4.4 s (measured).
 
 **Cost.** One store each time that a blocking call looks at its request.
 
@@ -57,6 +57,6 @@ All calls succeeded (measured). By reading, the request that a call blocked on e
 
 **Fix.** A query only raises a flag. The caller's next look holds its own requests against the stuck waiters: any one if it waits for all, and every one if it waits for any. An exchange needs a waiter whose block has yet to match. The stored request is gone.
 
-**Test.** `making_a_group_against_a_wait_for_a_collective_is_a_mismatch` in `tests/suite/mismatches.rs`, whose three jobs hang without the fix. `so_does_one_that_meets_a_wait_for_a_nonblocking_collective` and the two tests after it, in `crates/sim/tests/sim/reminders.rs`, also have valid programs that look alike.
+**Test.** `making_a_group_against_a_wait_for_a_collective_is_a_mismatch` in `tests/suite/collectives/mismatches.rs`, whose three jobs hang without the fix. `so_does_one_that_meets_a_wait_for_a_nonblocking_collective` and the two tests after it, in `crates/sim/tests/sim/create/invalid_arguments.rs`, also have valid programs that look alike.
 
 **Left open.** An exchange that waits [by way of a third rank](../../tests/known/muster_meets_a_neighbourhood_collective/README.md), or only to send. The first needs a probe that follows the chain. In the second, credit that is on its way may yet end the send.

@@ -16,7 +16,7 @@ abstention, outvoting and both kinds of a communicator's quorum are gone.
 It would have been less work to forbid evicting while a node hears less than half of the job. That is no quorum: a node in the middle can be heard by one side and
 then by the other, and both then evict.
 
-**Test.** `agent::tests::votes`, and the simulator's seeds from 4000000000000 on (`crates/sim/tests/sim/overlaps.rs`), in which overlapping communicators agree and shrink on both sides of cuts
+**Test.** `agent::tests::votes`, and the simulator's seeds from 4000000000000 on (`crates/sim/tests/sim/recovery/overlapping_groups.rs`), in which overlapping communicators agree and shrink on both sides of cuts
 that move and heal. On the old rule 111 of its first 1,000 seeds fail (simulated). `make planted BUGS=communicator-evicts` plants the heart of the old rule again.
 
 **Cost.**

@@ -7,7 +7,7 @@ So did a leader that had a forecast, if the culprit was not in the bridge.
 
 **Fix.** Such a failure now travels as a `Finding`, which keeps the ranks beside the processes (`error.rs`).
 
-**Test.** `all_of_a_group_name_the_culprit_by_its_rank_in_the_other` in `crates/sim/tests/sim/reminders.rs`, which failed before.
+**Test.** `all_of_a_group_name_the_culprit_by_its_rank_in_the_other` in `crates/sim/tests/sim/create/invalid_arguments.rs`, which failed before.
 
 **Cost.** Protocol: two more numbers in a forecast, a doom and a leader's bad news.
 

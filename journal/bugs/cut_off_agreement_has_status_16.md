@@ -8,6 +8,6 @@
 
 **Fix.** It gets the status of a survivor.
 
-**Test.** `a_job_that_is_cut_apart_in_an_agreement_has_status_1` in [exit_status.rs](../../tests/suite/exit_status.rs). It was seen to fail without the fix.
+**Test.** `a_job_that_is_cut_apart_in_an_agreement_has_status_1` in [exit_status.rs](../../tests/suite/launch/exit_status.rs). It was seen to fail without the fix.
 
 **Cost.** None.

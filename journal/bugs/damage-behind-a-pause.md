@@ -37,5 +37,5 @@ The alarms in resets [have since been traced](storms-of-resets.md).
 No such rule can be right in every run. A long frame's checksum comes at its end, so if its sender is paused midway, the damage is first seen after the waking.
 Both ends then see just what they would if the damage had begun at the waking, and that run is promised 7.5 s of repairs. A false error is worse than a late one, so the rule was undone.
 
-**Test.** `damage_is_an_error_in_time_though_its_sender_pauses` in [faults.rs](../../crates/sim/tests/sim/faults.rs) has the seed, and is expected to fail. So are two tests of the real channels in [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs).
+**Test.** `damage_is_an_error_in_time_though_its_sender_pauses` in [soak.rs](../../crates/sim/tests/sim/failures/soak.rs) has the seed, and is expected to fail. So are two tests of the real channels in [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs).
 Four more there hold that damage which ends in time is repaired, whatever pause came before it. The two whose names begin with `nor_if` fail under the rule.

@@ -10,7 +10,7 @@ injected pause, however short, so its own later failure was excused.
 **Fix.** An idle spare takes its leave with `withdraw`, like a rank that was left out, and so has no say while others have one. A rank that is
 resumed within 4 s is a victim no longer.
 
-**Test.** `idle_spares_do_not_make_a_dead_job_a_success` and `a_short_injected_pause_does_not_excuse_a_later_failure` in [launcher.rs](../../tests/suite/launcher.rs).
+**Test.** `idle_spares_do_not_make_a_dead_job_a_success` and `a_short_injected_pause_does_not_excuse_a_later_failure` in [shoal_run.rs](../../tests/suite/launch/shoal_run.rs).
 
 **Cost.** None. With `--machines`, a machine that holds only idle spares still exits with 0: each machine's status is that of its own ranks.
 

@@ -12,7 +12,7 @@ process has started and ended no request for `SHOAL_DEADLINE`, with a warning af
 limits waits for live ranks and the sleep of idle spares.
 A loop of `MPI_Iprobe` that slept for over 0.1 s each time was not watched at all. Probes that go on for 2 s now count as a wait until they pause for 30.
 
-**Test.** crates/sim/tests/sim/deadlines.rs for the times, and tests/suite/deadlines.rs for nine ways of waiting on real processes.
+**Test.** crates/sim/tests/sim/messages/deadlines.rs for the times, and tests/suite/failures/deadlines.rs for nine ways of waiting on real processes.
 
 **Cost.** A program that for an hour does nothing but test a receive from a finalized rank now gets an error, even if it meant to cancel.
 Each test and wait has one more branch, and a look in a hash table once any peer has left or the setting is on. Not measured.

@@ -7,7 +7,7 @@ But `MPI_Type_free` and `MPI_Pack_external` died of SIGSEGV. 20,000 levels passe
 
 **Fix.** All four are loops over a list.
 
-**Test.** The two tests of "very many levels" in [datatypes.rs](../../tests/suite/datatypes.rs), with 100,000 levels on a stack of 1 MiB. Both failed before the fix.
+**Test.** The two tests of "very many levels" in [datatypes.rs](../../tests/suite/messages/datatypes.rs), with 100,000 levels on a stack of 1 MiB. Both failed before the fix.
 
 **Cost.** One small allocation in each conversion to or from external32. Time not measured.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** That right is added.
 
-**Test.** `deleting_works_under_any_umask` in tests/suite/file_losses.rs.
+**Test.** `deleting_works_under_any_umask` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** One system call.

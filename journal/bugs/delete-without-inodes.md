@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** If no folder can be made, the file is renamed within its own. The link is deleted.
 
-**Test.** `deleting_needs_no_free_inode` in tests/suite/file_losses.rs.
+**Test.** `deleting_needs_no_free_inode` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** See [the stalled deletion](stalled-deletion.md).

@@ -8,7 +8,7 @@ Case: `agree_never_succeeds_after_member_left`.
 
 **Fix.** A decision puts those who have left on that communicator's list, once.
 
-**Test.** `a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies` in crates/sim/tests/sim/recoveries.rs.
+**Test.** `a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies` in crates/sim/tests/sim/recovery/missed_news.rs.
 
 **Cost.** `MPIX_Comm_get_failed` may list a process that lives on in other communicators.
 

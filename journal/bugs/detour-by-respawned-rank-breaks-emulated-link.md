@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing respawns. Case: `detour_by
 
 **Fix.** A relayed stream keeps the identity that its trial gave it.
 
-**Test.** `a_respawned_process_relays_between_emulated_nodes` in [agent.rs](../../tests/suite/agent.rs).
+**Test.** `a_respawned_process_relays_between_emulated_nodes` in [node_agent.rs](../../tests/suite/failures/node_agent.rs).
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Case: `disconnect_leaves_message_unfinished`.
 received (`raw/disconnecting.rs`). They stop when nothing is unfinished, or when no frame is under way. Just waiting for a rank's
 own requests would have hung a program that leaves a receive posted for which there is no message.
 
-**Test.** The two tests of disconnecting in `tests/suite/parting.rs`, which failed before the fix.
+**Test.** The two tests of disconnecting in `tests/suite/messages/requests_at_disconnect.rs`, which failed before the fix.
 
 **Cost.** A sum of 24 bytes after the barrier, and more of them while messages are unfinished. Each point-to-point frame adds one to
 a counter at both ends. Not measured.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It is kept until the disk has it too.
 
-**Test.** `an_array_that_the_disks_checkpoint_lacks_gets_its_first_value_back` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `an_array_that_the_disks_checkpoint_lacks_gets_its_first_value_back` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** One more copy of such an array until the next write to disk.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** `SLURMD_NODENAME` is taken off its end first.
 
-**Test.** `racks_are_known_even_if_the_names_of_nodes_have_dots` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `racks_are_known_even_if_the_names_of_nodes_have_dots` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None known.

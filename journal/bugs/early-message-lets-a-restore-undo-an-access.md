@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** Messages count only if no rank had sent one in the pass before it restored that window.
 
-**Test.** `a_message_from_before_the_restore_does_not_allow_an_access` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_message_from_before_the_restore_does_not_allow_an_access` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** A program that sends both before and after such a restore needs a barrier.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Rank 0 makes it again as it tidies.
 
-**Test.** `a_disk_that_comes_back_empty_is_written_again` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_disk_that_comes_back_empty_is_written_again` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** One write still fails first.

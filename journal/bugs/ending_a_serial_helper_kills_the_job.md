@@ -8,6 +8,6 @@
 
 **Fix.** The name must end there, or go on with an underscore.
 
-**Test.** `a_wrapper_may_stop_a_tool_that_never_starts_mpi` in [witnesses.rs](../../tests/suite/witnesses.rs). It was seen to fail without the fix.
+**Test.** `a_wrapper_may_stop_a_tool_that_never_starts_mpi` in [witnesses.rs](../../tests/suite/launch/witnesses.rs). It was seen to fail without the fix.
 
 **Cost.** None. A tool that names `MPI_Init` but has not called it still counts as a rank, since a rank looks the same before that call.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** Close and finalize close a copy of the descriptor before the ranks compare results. Linux asks the file system at every close.
 
-**Test.** `an_error_that_only_closing_reports_fails_the_close_on_all_ranks` in tests/suite/file_losses.rs.
+**Test.** `an_error_that_only_closing_reports_fails_the_close_on_all_ranks` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** Two system calls.

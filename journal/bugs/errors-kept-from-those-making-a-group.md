@@ -16,7 +16,7 @@ holds its members against the silent set and the announced broken links. A rank 
 
 What is left cannot be known: nobody but a leader knows the other group, and a rank with an invalid group knows no members.
 
-**Test.** `crates/sim/tests/sim/reminders.rs`, and `nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument` in `tests/suite/mismatches.rs`.
+**Test.** `crates/sim/tests/sim/create/invalid_arguments.rs`, and `nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument` in `tests/suite/collectives/mismatches.rs`.
 
 **Cost.** Two new kinds of frame. A stalled muster sends one on each edge every 4 s, and a stalled leader two a second. Nobody can say which group a
 late leader will bring. So a connection fails if it is over 5 s late and all its groups have failed, even if it would have shrunk one first, or come alone.

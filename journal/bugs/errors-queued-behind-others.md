@@ -15,5 +15,5 @@ Beyond the budget, notices go as fast as they are acknowledged. The limit of 4,0
 A node holds up to 65,536 of about 100 bytes, and its view shows 2,048 new ones a second.
 
 **Attacked.** Notices no longer crossed [a last link](errors-missed-the-last-link.md). And an error still came after 13.5 s behind 25,000 others (simulated), since both a rank's report and the view
-were first come, first served. One that a stalled rank asks about now goes ahead in both (`when_a_rank_has_just_revoked_25000_other_groups` in crates/sim/tests/sim/in_a_row.rs, and the test of 30,000 in notices.rs).
+were first come, first served. One that a stalled rank asks about now goes ahead in both (`when_a_rank_has_just_revoked_25000_other_groups` in crates/sim/tests/sim/links/faults_in_a_row.rs, and the test of 30,000 in notices.rs).
 A node that held 65,536 took no more until those expired. It now drops those that it has shown and passed on, and so takes 2,048 a second. An error behind a long queue for that room is still late, which is a known issue. Pushing a node's own notice at once was only read: it costs one more ping for each neighbour.

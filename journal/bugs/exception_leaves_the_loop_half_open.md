@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A pass that is unwound ends the job, with a line that says so. The guard is `contain`, which exists only for x86-64.
 
-**Test.** `a_pass_that_is_unwound_ends_the_job_in_spite_of_its_spares` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_pass_that_is_unwound_ends_the_job_in_spite_of_its_spares` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** A program that leaves the loop by an exception on all ranks must catch that inside the pass.

@@ -13,7 +13,7 @@ the number, so nonblocking calls in different orders do not match.
 It remembers the last 1,024 runs of exchanges. To get past that, a program must leave the mismatched nonblocking call waiting, and complete 1,024
 other collectives with exchanges between them before the question arrives.
 
-**Test.** `an_extra_neighbourhood_collective_is_a_mismatch` in `tests/suite/mismatches.rs`, and `crates/sim/tests/sim/mismatches.rs`.
+**Test.** `an_extra_neighbourhood_collective_is_a_mismatch` in `tests/suite/collectives/mismatches.rs`, and `crates/sim/tests/sim/collectives/mismatches.rs`.
 
 **Cost.** Up to 16 KiB for a communicator that alternates halos and other collectives. Calls' numbers in errors now count exchanges. Time not measured.
 
@@ -21,7 +21,7 @@ other collectives with exchanges between them before the question arrives.
 6,000 nonblocking calls at once, and late ranks. There were none, and every result was right.
 
 **Five bits were too few.** A rank that started 32 nonblocking collectives in the place of 32 exchanges sent its 33rd call's block to a neighbour's first, which succeeded with it (simulated).
-The tag had room to spare, and now carries 28 bits of the number. `an_exchange_never_takes_the_data_of_a_later_one` in `crates/sim/tests/sim/mismatches.rs` failed before. It changes the protocol, and no frame is longer.
+The tag had room to spare, and now carries 28 bits of the number. `an_exchange_never_takes_the_data_of_a_later_one` in `crates/sim/tests/sim/collectives/mismatches.rs` failed before. It changes the protocol, and no frame is longer.
 
 **Who hears of a mismatch late.** A receiver compares each block's kind, number and length, so whoever succeeds has the exact data of that call (`an_exchange_that_succeeds_beside_a_mismatch_is_exact`).
 But it may succeed though ranks further off disagree, or one that it only sends to. To know of the former it would have to wait for all, which these calls promise not to.

@@ -8,6 +8,6 @@
 
 **Fix.** The rank's handler puts `/dev/null` in the place of the stream, and the program runs to its end.
 
-**Test.** `a_finalized_program_runs_to_its_end_though_its_wrapper_has_stopped_reading` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `a_finalized_program_runs_to_its_end_though_its_wrapper_has_stopped_reading` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).
 
 **Cost.** That one write returns `EPIPE`, so a program that checks it may fail the job. One that prints without end after `MPI_Finalize` is no longer stopped.

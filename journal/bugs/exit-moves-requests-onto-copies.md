@@ -12,7 +12,7 @@ before it waited for a collective got errors.
 The comparing of buffers is gone. A request with no copy goes on only if the handler's first call names it. Requests that a handler leaves are moved when it returns.
 The library also stands in for `__libc_start_main`, and so hears when `main` returns. The copying no longer needs `process_vm_readv`.
 
-**Test.** [exiting.rs](../../tests/suite/exiting.rs), with ten kinds of request. Its cases `returns`, `spoils_between_calls`, `starts_in_a_handler`, `meets_and_finishes` and `peeks` fail without the fix.
+**Test.** [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs), with ten kinds of request. Its cases `returns`, `spoils_between_calls`, `starts_in_a_handler`, `meets_and_finishes` and `peeks` fail without the fix.
 
 **Cost.** One branch for each request that is collected; not measured. An exit copies up to 1 GiB where it was 64 MiB, but within half of the node's free memory. It does not look at a cgroup's limit.
 Beyond that size, a status of 0 no longer lets requests go on. Stack traces have one more frame below `main`. Programs get the new export without being linked again.
@@ -22,7 +22,7 @@ Buffers that are freed before the library can hear [were mended later](sealed-co
 
 **Attacked.** A second reader found three faults that the fix had brought, and mended two older ones.
 
-| What broke | Now | Test in [exiting.rs](../../tests/suite/exiting.rs) |
+| What broke | Now | Test in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs) |
 |---|---|---|
 | A collective whose buffer was freed before `exit(1)` gave the others wrong data if a handler called a barrier. It had given an error | That part is undone, so a correct handler that calls a barrier before it waits gets errors again | `spoils_and_exits` |
 | Under `ulimit -v`, a correct program ran out of memory in the copying | The request gets no copy | `large` |

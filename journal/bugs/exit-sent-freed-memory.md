@@ -14,8 +14,8 @@ service thread keeps off. A handler that calls MPI ends the standstill. The requ
 Two gaps are left. A thread-local buffer may be destroyed before the library hears. And if `exit` is called by a thread that has never left a request pending, a handler that was registered after the library's
 latest runs before it. The library registers again after 1, 2, 4, 8 ... hand-overs of pending work, so that takes a late handler too.
 
-**Test.** The tests of exits in `tests/suite/parting.rs`. The four in which a handler spoils the buffer failed before the fix.
-`crates/sim/tests/sim/exiting.rs` has a partitioned send that had yet to leave, which the first version of the fix missed.
+**Test.** The tests of exits in `tests/suite/messages/requests_at_disconnect.rs`. The four in which a handler spoils the buffer failed before the fix.
+`crates/sim/tests/sim/messages/requests_at_exit.rs` has a partitioned send that had yet to leave, which the first version of the fix missed.
 
 **Cost.** A branch in each call and each pass; not measured. In a standstill a rank answers nobody, as if it were in a long signal handler.
 A handler that follows an exit with a status other than 0, and makes another call before it waits, may get errors. A signal handler's exit
@@ -25,7 +25,7 @@ from inside a call takes half a second longer. Each thread that has used MPI lea
 1. With status 0, or after any wait, a handler let every request go on, freed or not. The receiver got success and wrong values.
 2. With another status, a correct program got errors if its handler called a barrier before it waited, or finalized with a buffered or freed send pending.
 
-Now sends get copies at the exit, and a collective's buffers are copied and compared. The header of `runtime/standstill.rs` has the rules. In `tests/suite/parting.rs`,
+Now sends get copies at the exit, and a collective's buffers are copied and compared. The header of `runtime/standstill.rs` has the rules. In `tests/suite/messages/requests_at_disconnect.rs`,
 the tests of status 0, of an earlier handler and of any kind of send failed before. The test of a buffer that was freed before the exit holds what must not get worse.
 This costs an exit with requests pending up to 64 MiB and the time to copy them; not measured. It needs `process_vm_readv`, and without that or beyond that size the old rules hold.
 A send that was freed, and whose buffer was freed before the exit, cannot be told from a correct one: a handler that finalizes delivers it.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to files.
 
 **Fix.** A struct of mixed basic values, resized or not, that has no holes in memory is packed, as in that release. One of longs alone looks just like two ranks' interleaving. As a filetype it keeps its stride, and as an etype it is refused.
 
-**Test.** `a_record_without_holes_gains_none_in_external32` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `a_record_without_holes_gains_none_in_external32` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** That of [the stride](external32-stride.md). The external layout is taken before a struct is padded.
 
-**Test.** `external32_scales_extents_and_pads_nothing` in tests/suite/file_losses.rs.
+**Test.** `external32_scales_extents_and_pads_nothing` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** Files that were written through such a view have the padding. The changelog says how to read them.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** Each constructor runs a second time on its members' external layouts, if any differs. The guess and its refusal are deleted.
 
-**Test.** `external32_keeps_a_stride_that_was_given_in_bytes` in tests/suite/file_losses.rs.
+**Test.** `external32_keeps_a_stride_that_was_given_in_bytes` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** A type that holds longs, pairs or padded structs is built and kept twice.

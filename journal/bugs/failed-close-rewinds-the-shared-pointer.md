@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** After a failed close it goes only once `MPI_Finalize` has succeeded, or the loop has cleared up. A sync also tells every rank how far the pointer has come.
 
-**Test.** `a_shared_write_after_the_others_close_has_failed_overwrites_nothing` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `a_shared_write_after_the_others_close_has_failed_overwrites_nothing` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).
 
 **Cost.** A job that then fails leaves the hidden file.

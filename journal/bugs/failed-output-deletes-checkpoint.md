@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Each rank leaves a file, and removes it once it has finalized with success. The last removes the checkpoint. A vote in `MPI_Finalize` was rejected: it would come before the last errors are known.
 
-**Test.** `the_checkpoint_stays_if_one_rank_fails_to_finalize` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `the_checkpoint_stays_if_one_rank_fails_to_finalize` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Four operations on the directory for each rank, once. If a rank dies inside `MPI_Finalize`, the checkpoint stays.

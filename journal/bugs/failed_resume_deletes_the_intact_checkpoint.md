@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing checkpoints.
 
 **Fix.** A barrier follows the reading.
 
-**Test.** `a_resume_that_fails_for_a_damaged_file_removes_no_older_checkpoint` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_resume_that_fails_for_a_damaged_file_removes_no_older_checkpoint` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).

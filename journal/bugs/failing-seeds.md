@@ -18,7 +18,7 @@ It was none: at a254cca, all 4,000 from 2000101000000 on pass.
 Tracing them showed two more faults of the simulator. A connection with nothing left to send was reported as broken, if a needless copy of a packet timed out.
 And soundings counted as frames in transit, which could excuse a call that had merely stalled.
 
-**Test.** The seeds are in `crates/sim/tests/sim/faults.rs`. A change to a protocol gives a seed another run, so the library's fault also has
+**Test.** The seeds are in `crates/sim/tests/sim/failures/soak.rs`. A change to a protocol gives a seed another run, so the library's fault also has
 `a_revocation_that_follows_another_notice_leaves_its_node_at_once`.
 
 **Cost.** At most one more packet to each neighbour for a burst of notices, within `NEWS_RATE`.

@@ -8,6 +8,6 @@
 
 **Fix.** A rank says when it has passed the last, and the launcher counts that.
 
-**Test.** `a_rank_that_fails_late_in_start_up_ends_the_job` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `a_rank_that_fails_late_in_start_up_ends_the_job` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** One more record from each task.

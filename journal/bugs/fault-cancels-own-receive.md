@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** Messages on communicators of one are then left until the pass has ended.
 
-**Test.** `a_fault_that_is_returned_cancels_no_receive_from_oneself` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_fault_that_is_returned_cancels_no_receive_from_oneself` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

@@ -10,6 +10,6 @@ Cases: `harmless_fault_hides_a_ranks_failure`.
 
 **Fix.** One ledger holds the rule: each process exits with 0, or a rank that finished well names it as excused.
 
-**Test.** `a_harmless_fault_is_no_excuse_for_a_ranks_own_failure` in [exit_status.rs](../../tests/suite/exit_status.rs).
+**Test.** `a_harmless_fault_is_no_excuse_for_a_ranks_own_failure` in [exit_status.rs](../../tests/suite/launch/exit_status.rs).
 
 **Cost.** A rehearsal that kills a rank without a recovery now fails. Three tests of the launcher had expected 0 for that, and now expect 137.

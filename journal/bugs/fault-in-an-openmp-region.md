@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** A job that can replace a rank refuses a collective or a receive there, unless it has asked for codes. Other jobs run as before.
 
-**Test.** `a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** One load in each such call, and a call of `omp_get_level` in a resilient job with OpenMP.

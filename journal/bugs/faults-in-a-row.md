@@ -9,7 +9,7 @@ Cases: `error_late_after_two_faults`, `error_takes_over_10s_after_three_faults`.
 **Fix.** A status lists the links whose probes have been failing for about a second, and other nodes count on from there if the lister goes quiet. A process is listed after 1.2 s.
 A pause of under 7.2 s counts in full against the nodes that are still unheard 3 s after it.
 
-**Test.** crates/sim/tests/sim/in_a_row.rs moves the later faults through the whole time.
+**Test.** crates/sim/tests/sim/links/faults_in_a_row.rs moves the later faults through the whole time.
 
 **Cost.** Protocol: a status has a new list, and statuses change more often on a lossy network or a crowded machine. If a whole job is suspended for 1.5 to 7.2 s, its nodes must now resume within 3 to 5.7 s of each other, where 5.7 s was always enough.
 

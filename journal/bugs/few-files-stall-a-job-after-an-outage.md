@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing limits. Case: `few_files_s
 
 **Fix.** The limit keeps eight numbers free, and rises again as sockets close. A channel that has got through directly against the advice tries the way back at once, and short-lived connections through a relay add up their time towards that.
 
-**Test.** `the_limit_is_not_lowered_onto_the_numbers_in_use` in [closed.rs](../../tests/suite/closed.rs), and `a_link_that_has_healed_is_taken_up_again_though_no_connection_is_on_its_detour` in [detours.rs](../../crates/transport/src/channel/tests/detours.rs).
+**Test.** `the_limit_is_not_lowered_onto_the_numbers_in_use` in [closed_descriptors.rs](../../tests/suite/launch/closed_descriptors.rs), and `a_link_that_has_healed_is_taken_up_again_though_no_connection_is_on_its_detour` in [detours.rs](../../crates/transport/src/channel/tests/detours.rs).
 
 **Cost.** None known.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** The open's first allreduce finds the least.
 
-**Test.** `a_new_file_gets_the_least_permissions_even_if_they_forbid_writing` in tests/suite/file_losses.rs.
+**Test.** `a_new_file_gets_the_least_permissions_even_if_they_forbid_writing` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ The ranks of a third node finalized after 7.2 s, and rank 0 after 14.1.
 **Fix.** Idle spares count too. That holds only if the status is the one that the latest heartbeat names, lists a quiet process, and counts as many recruits as the ledger has for the node.
 So a spare that the node knows to have work is never taken for idle.
 
-**Test.** `so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand` in `crates/sim/tests/sim/draining.rs`, and the seed in `crates/sim/tests/sim/faults.rs`. Both fail without the fix.
+**Test.** `so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand` in `crates/sim/tests/sim/messages/freed_receives.rs`, and the seed in `crates/sim/tests/sim/failures/soak.rs`. Both fail without the fix.
 
 **Cost.** No change of protocol. Time not measured.
 

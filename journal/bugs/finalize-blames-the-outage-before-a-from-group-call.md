@@ -8,6 +8,6 @@
 
 **Fix.** It fails for a silence on another node only once the call has lasted 2.5 s.
 
-**Test.** `an_outage_that_has_only_just_ended_does_not_fail_it` in crates/sim/tests/sim/finalizing.rs.
+**Test.** `an_outage_that_has_only_just_ended_does_not_fail_it` in crates/sim/tests/sim/failures/finalizing.rs.
 
 **Cost.** The error for a rank that was silent before the call comes 2.5 s later.

@@ -8,6 +8,6 @@
 
 **Fix.** The rule is deleted. If they are lost, the receive fails, and that fails the receiver's finalizing.
 
-**Test.** `such_a_message_does_not_fail_it_if_it_arrives_after_an_outage` in crates/sim/tests/sim/finalizing.rs.
+**Test.** `such_a_message_does_not_fail_it_if_it_arrives_after_an_outage` in crates/sim/tests/sim/failures/finalizing.rs.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** The message is noted before its communicator retires.
 
-**Test.** `finalizing_warns_only_of_a_forgotten_request_or_message` in tests/suite/debugging.rs now also has a rank come a second late.
+**Test.** `finalizing_warns_only_of_a_forgotten_request_or_message` in tests/suite/diagnosis/debugging.rs now also has a rank come a second late.

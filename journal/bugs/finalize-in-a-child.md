@@ -8,6 +8,6 @@ No case. A check of the promises found it.
 
 **Fix.** In any process but the one that initialised, `MPI_Finalize` only notes that it was called. It runs no attribute's callback either, since those call MPI.
 
-**Test.** `a_child_that_finalizes_leaves_its_parent_in_the_job` in [endings.rs](../../tests/suite/endings.rs) fails without the fix.
+**Test.** `a_child_that_finalizes_leaves_its_parent_in_the_job` in [output_at_exit.rs](../../tests/suite/diagnosis/output_at_exit.rs) fails without the fix.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ No case. A check of the promises found it.
 **Fix.** The engine may be in any state then, so the rank cannot finalize. If the stack shows a signal handler, and the lock cannot be had for 2 s, `MPI_Finalize` prints a line and returns `MPI_ERR_OTHER`.
 It calls no error handler, since a fatal one would cut short whatever the program still saves. The exit that follows is one without finalizing, which the others hear of.
 
-**Test.** `a_signal_handler_that_finalizes_inside_a_call_goes_on_and_ends_the_job` in [endings.rs](../../tests/suite/endings.rs) hangs without the fix.
+**Test.** `a_signal_handler_that_finalizes_inside_a_call_goes_on_and_ends_the_job` in [output_at_exit.rs](../../tests/suite/diagnosis/output_at_exit.rs) hangs without the fix.
 
 **Cost.** None.
 
@@ -20,7 +20,7 @@ It calls no error handler, since a fatal one would cut short whatever the progra
 **Fix.** The lock notes who last took it. A handler waits for another thread however long that takes. If it has waited 2 s for its own, any call but `MPI_Finalize` and `MPI_Abort` prints a line and ends the process with status 101.
 It also stops making way for those who want the lock, since the interrupted call may be one. The stack is now walked only after a long wait.
 
-**Test.** `any_other_call_from_such_a_handler_ends_the_job` in [endings.rs](../../tests/suite/endings.rs) hangs without the fix. `a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow` is in `shoal/src/runtime/lock.rs`.
+**Test.** `any_other_call_from_such_a_handler_ends_the_job` in [output_at_exit.rs](../../tests/suite/diagnosis/output_at_exit.rs) hangs without the fix. `a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow` is in `shoal/src/runtime/lock.rs`.
 
 **Cost.** One store when the lock is taken without its bias.
 

@@ -11,7 +11,7 @@ had little or none of the message. MPI has `MPI_Finalize` complete a process's p
 Two ranks that each have something unmatched never tell each other that, so the receiver also asks whether the sender is finalizing and at rest (`group/draining.rs`).
 That question has since given way to [an answer that serves every wait](leftover-requests-hid-finalize.md).
 
-**Test.** `crates/sim/tests/sim/draining.rs`: short, long and held messages, wildcards, spares, a late sender, requests that never match, and a sender that is killed or paused.
+**Test.** `crates/sim/tests/sim/messages/freed_receives.rs`: short, long and held messages, wildcards, spares, a late sender, requests that never match, and a sender that is killed or paused.
 
 **Cost.** Nothing for a process with no freed receive pending. One that has any finalizes up to 0.2 s later, and sends its sender ten small frames a second while it waits.
 Until then others ask it at the slower rate for a rank that has not finalized. A freed wildcard that never matches has to hear from every member; that was not tried at scale.

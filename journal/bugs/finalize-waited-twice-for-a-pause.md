@@ -9,7 +9,7 @@ nobody was there to hand out the heartbeat. The other nodes then waited for the 
 
 **Fix.** Every node already knows from the statuses who is silent and who is finalizing. It now takes a node for idle if all its processes are one or the other, or have failed.
 
-**Test.** `a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave` in `crates/sim/tests/sim/draining.rs`, which failed before the fix.
+**Test.** `a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave` in `crates/sim/tests/sim/messages/freed_receives.rs`, which failed before the fix.
 
 **Cost.** No change of protocol. While a node that is at work has a status, each view works out the silent set once more. Time not measured.
 

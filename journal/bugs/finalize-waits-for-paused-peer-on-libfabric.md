@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing libfabric. Case: `finalize
 
 **Fix.** That receipt shows a shut window. The new test then found a second cause: each look came just after a tick's query, which the peer's kernel had yet to acknowledge. A query now has 150 ms for that.
 
-**Test.** `finalize_does_not_wait_for_a_paused_rank_to_answer_an_offer` in [libfabric.rs](../../tests/suite/libfabric.rs).
+**Test.** `finalize_does_not_wait_for_a_paused_rank_to_answer_an_offer` in [libfabric.rs](../../tests/suite/messages/libfabric.rs).
 
 **Cost.** None.

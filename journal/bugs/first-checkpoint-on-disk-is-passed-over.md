@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It is tried whenever a write has begun.
 
-**Test.** `the_disks_checkpoint_is_taken_even_if_none_was_confirmed` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `the_disks_checkpoint_is_taken_even_if_none_was_confirmed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None known.

@@ -8,6 +8,6 @@ Found by the simulator, with seed 9000910045490, in 100,000 fresh seeds.
 
 **Fix.** An agreement's spells without a quorum add up. `SHOAL_OUTAGE_DEADLINE` still counts only the present one.
 
-**Test.** `a_vote_ends_in_time_after_outages` in `crates/sim/tests/sim/faults.rs`, which was an expected failure.
+**Test.** `a_vote_ends_in_time_after_outages` in `crates/sim/tests/sim/failures/soak.rs`, which was an expected failure.
 
 **Cost.** In a second outage, a call can return `MPIX_ERR_NO_QUORUM` up to 2 s sooner.

@@ -18,7 +18,7 @@ have freed would have cost every free a round of messages, and memory without a 
 - A send that is being cancelled ends as cancelled when its receiver is seen to have left. One that the program still holds on a freed communicator is no longer failed unasked, since it may yet be cancelled.
 - A sender whose channel is stuck with frames of no known group tells the receiver by way of the agents. That also covers a stuck answer, which hung with no frees at all.
 
-**Test.** crates/sim/tests/sim/forgotten.rs, and `an_agreement_does_not_wait_for_a_member_that_is_making_another_group` in recoveries.rs.
+**Test.** crates/sim/tests/sim/create/forgotten_groups.rs, and `an_agreement_does_not_wait_for_a_member_that_is_making_another_group` in recoveries.rs.
 We also ran 6,000 random collectives, half with deserters and half with delays, with both tables cut to nothing. That found a false error in the first version
 of the fix: a call was taken to wait for a rank whose frame it already had. It has its own test now.
 With the tables cut, 108,000 fresh seeds of the soak then passed.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 **Fix.** Nothing is locked across a fork. Each change of the list is one store, so a child's copy is always whole, and the child frees the lock (`crates/os/src/fork_safe_list.rs`).
 Registering the handlers at load was not built: it would miss a program that loads Shoal by `dlopen`.
 
-**Test.** `windows_come_and_go_while_a_fork_waits_for_the_programs_mutex` in `tests/suite/window_completion.rs`. Its job hangs without the fix.
+**Test.** `windows_come_and_go_while_a_fork_waits_for_the_programs_mutex` in `tests/suite/files_and_windows/one_sided_completion.rs`. Its job hangs without the fix.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 
 **Fix.** The child raises its soft limit for that one call. If no number is free below the hard limit either, it closes its own descriptor of the file. Without one, it opens the file by the rank's descriptor in `/proc`.
 
-**Test.** `a_child_can_store_though_descriptors_are_closed_or_used_up` in `tests/suite/window_completion.rs`. Its job fails without the fix.
+**Test.** `a_child_can_store_though_descriptors_are_closed_or_used_up` in `tests/suite/files_and_windows/one_sided_completion.rs`. Its job fails without the fix.

@@ -16,7 +16,7 @@ And a respawned wrapper that was slow to start its program was killed, so that i
 
 The first version gave the proxy 0.5 s to see a stopped program die, and on a crowded machine killed the wrapper after all. It now gets 8 s.
 
-**Tests.** The first four in [wrappers.rs](../../tests/suite/wrappers.rs). Each was seen to fail without the fix.
+**Tests.** The first four in [wrappers.rs](../../tests/suite/launch/wrappers.rs). Each was seen to fail without the fix.
 
 **Cost.** A job lasts as long as such a wrapper does. Slurm's tasks send one more kind of record. Under Slurm a program that is still stopped or cut off is killed with its wrapper, since `srun` kills whole tasks.
 

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `fortran_co
 
 **Fix.** It can, and the job ends with the name of the call and the size.
 
-**Test.** `a_copy_for_which_there_is_no_memory_ends_the_job_with_the_cause` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `a_copy_for_which_there_is_no_memory_ends_the_job_with_the_cause` in [fortran.rs](../../tests/suite/interface/fortran.rs).

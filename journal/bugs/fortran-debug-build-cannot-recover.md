@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** `mpifort` turns that one check off.
 
-**Test.** `fortran_recovers_with_its_checks_a_static_runtime_or_the_address_sanitizer` in [mishaps.rs](../../tests/suite/mishaps.rs).
+**Test.** `fortran_recovers_with_its_checks_a_static_runtime_or_the_address_sanitizer` in [mishaps.rs](../../tests/suite/recovery/mishaps.rs).
 
 **Cost.** Programs that `mpifort` builds lose it.

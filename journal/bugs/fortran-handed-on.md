@@ -14,7 +14,7 @@ That keeps the results that such libraries had. Static buffers no longer need to
 
 Arrays cannot be pointers there, since each compiler describes those in its own way. So a zeroed array of statuses or weights ends the job if it lies in a library that may have unknown blocks.
 
-**Test.** `no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi` in [fortran.rs](../../tests/suite/fortran.rs) fails without the fix.
+**Test.** `no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi` in [fortran.rs](../../tests/suite/interface/fortran.rs) fails without the fix.
 So does `so_it_is_if_its_symbols_are_stripped_too`, which used to expect a refusal and now expects the right sum.
 
 **Cost.** A comparison for each collective from Fortran; not measured. The first null buffer in one has the tables of symbols of the loaded libraries read.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `fortran_of
 
 **Fix.** Such a file [gets the bindings that take addresses](buffer-passed-by-val-crashes.md), whose procedures are those of 0.1.0.
 
-**Test.** `a_models_own_layer_may_pass_on_buffers_of_any_type` in [fortran.rs](../../tests/suite/fortran.rs). Also the cell `object/mpif.h/recv` of the matrix.
+**Test.** `a_models_own_layer_may_pass_on_buffers_of_any_type` in [fortran.rs](../../tests/suite/interface/fortran.rs). Also the cell `object/mpif.h/recv` of the matrix.

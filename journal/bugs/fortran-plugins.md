@@ -10,7 +10,7 @@ Case: `fortran_in_place_is_data_in_a_second_plugin`.
 global scope as it loads, and knows its own blocks as well as the first library's. Making that first library global instead would have let its
 routines replace the second's.
 
-**Test.** `mpi_in_place_is_known_in_every_library_that_is_loaded` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `mpi_in_place_is_known_in_every_library_that_is_loaded` in [fortran.rs](../../tests/suite/interface/fortran.rs).
 
 **Cost.** A second comparison for each sentinel, not measured. The `MPI_` names become global once a Fortran library is loaded.
 

@@ -10,7 +10,7 @@ Case: `gold_library_hides_in_place`.
 sees the same blocks as the Fortran beside it, and its constructor reports their addresses. A library with private blocks is kept loaded, so that no
 data comes to lie there. `mpifort` no longer overrides `-fuse-ld`, which was the earlier remedy.
 
-**Test.** `a_private_mpi_in_place_is_known_in_a_library_that_was_linked_without_mpifort` in [fortran.rs](../../tests/suite/fortran.rs) fails without the fix,
+**Test.** `a_private_mpi_in_place_is_known_in_a_library_that_was_linked_without_mpifort` in [fortran.rs](../../tests/suite/interface/fortran.rs) fails without the fix,
 and now so does `mpifort_gives_no_library_a_private_mpi_in_place`. By hand, gold and ld.bfd both gave the right sum with `RTLD_DEEPBIND`, `-flto`,
 `--gc-sections`, `--as-needed`, a repeated `-lmpi_fortran`, and in an executable with a version script. lld and mold were not tried.
 

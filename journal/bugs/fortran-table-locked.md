@@ -11,7 +11,7 @@ give the address. The thread releases the mutex if it is libgfortran's and names
 gfortran's destructor is the exception: it writes units under the table's lock alone. So nothing is released if the interrupted code
 was called by `exit` or `dlclose`, or if the stack cannot be read.
 
-**Test.** In [saving.rs](../../tests/suite/saving.rs), `a_handler_that_aborts_with_that_lock_saves_the_other_units` fails without the fix.
+**Test.** In [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs), `a_handler_that_aborts_with_that_lock_saves_the_other_units` fails without the fix.
 `a_handler_that_aborts_as_fortran_closes_its_units_repeats_no_write` fails without the exception.
 A loop of writes, opens and flushes, aborted by a timer at random, lost a bystander in 23 of 100 runs before and in none of 300 after. No file was damaged.
 With an `INQUIRE` about the bystander in the loop, 1 of 300 lost it, probably since that statement had locked it.

@@ -11,7 +11,7 @@ the full table in its file. If it calls MPI and has neither, passing one of its 
 Module variables would have mended `use mpi` and `use mpi_f08`, but not `mpif.h`.
 
 **Test.** `a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi` and `if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy` in
-[fortran.rs](../../tests/suite/fortran.rs). Without the fix, the library of each gets 0.
+[fortran.rs](../../tests/suite/interface/fortran.rs). Without the fix, the library of each gets 0.
 
 **Cost.** The loader is asked about each buffer and status of a Fortran call. An allreduce on `MPI_COMM_SELF` with two static buffers took 316 ns instead of 287 (measured twice, the best of 20 each). Before glibc 2.35 that takes the loader's lock.
 A library that is hidden, stripped and linked without MPI can no longer pass its static variables, even if it uses no sentinel.

@@ -6,7 +6,7 @@
 
 **Fix.** A key keeps its place in the table until its last attribute has gone.
 
-**Test.** `a_new_key_never_finds_the_attribute_of_a_freed_one` in [objects.rs](../../tests/suite/objects.rs). It failed before the fix.
+**Test.** `a_new_key_never_finds_the_attribute_of_a_freed_one` in [attributes_and_handlers.rs](../../tests/suite/interface/attributes_and_handlers.rs). It failed before the fix.
 
 **Cost.** Looking up a key takes the table's lock. Time not measured.
 

@@ -9,6 +9,6 @@ One fragment's part of the buffer was never written, and every call succeeded: 5
 
 **Fix.** [Moving it back](../../crates/engine/src/parting.rs) first takes that place from the transport, as the move onto the copy does. Nothing else replaces a receive's memory.
 
-**Test.** `so_does_one_that_is_freed_while_its_message_arrives` in [exiting.rs](../../tests/suite/exiting.rs). Its program found the gap without the fix.
+**Test.** `so_does_one_that_is_freed_while_its_message_arrives` in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs). Its program found the gap without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It drains every file's queue, and fails if a write has.
 
-**Test.** `a_commit_waits_for_writes_whose_requests_were_freed` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_commit_waits_for_writes_whose_requests_were_freed` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** The commit waits for them.

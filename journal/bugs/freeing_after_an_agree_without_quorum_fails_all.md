@@ -12,4 +12,4 @@ But that [gave a wrong answer](rank_that_missed_a_freed_agree_votes_on.md), whic
 
 **Left to try.** The same wait, with the rank withdrawing at any call that communicates, other than a shrink or a rebuild.
 
-**Test.** `so_it_does_if_the_agrees_communicator_is_freed_first` and the next, in `crates/sim/tests/sim/outages.rs`, are expected to fail.
+**Test.** `so_it_does_if_the_agrees_communicator_is_freed_first` and the next, in `crates/sim/tests/sim/recovery/outages.rs`, are expected to fail.

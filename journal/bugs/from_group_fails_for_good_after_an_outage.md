@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing calls that make communicat
 
 **Fix.** On that communicator, a living peer that cannot be reached fails only the calls that wait for it at the time. The channel stays, and the transport delivers its frames when the link heals. Starting and finalizing still break it.
 
-**Test.** `a_call_that_failed_in_an_outage_can_be_made_again`, in `crates/sim/tests/sim/generations.rs`.
+**Test.** `a_call_that_failed_in_an_outage_can_be_made_again`, in `crates/sim/tests/sim/create/after_recovery.rs`.

@@ -9,6 +9,6 @@ Under `--machines`, the launcher of a machine whose ranks were all stopped waite
 
 **Fix.** A launcher announces such a kill only once if the job has finished, and waits for no answer if the job has no other launcher. A machine whose ranks have run to their end tells the others.
 
-**Test.** `a_launcher_does_not_wait_for_a_frozen_node_that_the_job_has_ended_without` in [exit_status.rs](../../tests/suite/exit_status.rs) fails without the fix. The rule's test now also freezes ranks for good.
+**Test.** `a_launcher_does_not_wait_for_a_frozen_node_that_the_job_has_ended_without` in [exit_status.rs](../../tests/suite/launch/exit_status.rs) fails without the fix. The rule's test now also freezes ranks for good.
 
 **A first version** also killed a machine that was paused for 20 s inside `MPI_Finalize`, before it had written the result. Such a machine is waited for, as before: `a_machine_that_is_paused_in_mpi_finalize_may_still_write_the_result`.

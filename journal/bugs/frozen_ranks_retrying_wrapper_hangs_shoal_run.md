@@ -8,6 +8,6 @@
 
 **Fix.** Repeats of any one command line count.
 
-**Test.** `nor_does_one_that_tries_again_with_other_arguments` in [wrappers.rs](../../tests/suite/wrappers.rs) fails without the fix.
+**Test.** `nor_does_one_that_tries_again_with_other_arguments` in [wrappers.rs](../../tests/suite/launch/wrappers.rs) fails without the fix.
 
 **Cost.** None. A wrapper that never ends, and never repeats a command, still holds its job.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** That error is always returned.
 
-**Test.** `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** A program that relies on the wait must look at its code.

@@ -11,7 +11,7 @@ renewed for as long as their receives waited.
 **Fix.** The limit is now on what a view shows at a time. The others queue and take turns, and a new one goes first. The queue is
 bounded too, at 16,384. Beyond that the one at its back makes way, and comes first again when it is repeated.
 
-**Test.** `crates/sim/tests/sim/idle_receives.rs`, which failed before the fix.
+**Test.** `crates/sim/tests/sim/messages/idle_receives.rs`, which failed before the fix.
 
 **Cost.** No packets. While a node is asked over 1,024 things, its view changes twice a second, which wakes its ranks, and its agent's
 state is larger. Not measured.

@@ -14,7 +14,7 @@ A later `MPI_Improbe` for any tag, with its `MPI_Imrecv`, got a later message of
 **Fix.** A claim keeps its probe's tag, either receive's wildcard orders two messages, and the unfinished ones are kept in their sender's order.
 
 **Test.** `no_message_passes_a_lost_one_unless_their_receives_name_different_tags` tries all 16 pairs of receives and probes, and
-`claimed_messages_complete_in_their_order_whichever_is_received_first` has the third hole. Both are in [matching.rs](../../crates/sim/tests/sim/matching.rs), and fail without the fix.
+`claimed_messages_complete_in_their_order_whichever_is_received_first` has the third hole. Both are in [matching.rs](../../crates/sim/tests/sim/messages/matching.rs), and fail without the fix.
 
 **Cost.** A short message now waits for the data of a long one from the same sender, if that was matched by a receive for any tag (measured: 0.2 to 0.4 s behind 400 MB, where it took 0.1 ms).
 

@@ -8,4 +8,4 @@ Found while reviewing the plug-in.
 
 **Fix.** It asks a compiler of any other name for its version.
 
-**Test.** `gfortran_gets_the_plug_in_by_any_name_and_no_other_compiler_does` in [install.rs](../../tests/suite/install.rs).
+**Test.** `gfortran_gets_the_plug_in_by_any_name_and_no_other_compiler_does` in [install.rs](../../tests/suite/interface/install.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing [the fix for children with
 
 **Fix.** Such a process writes its pid and its time of birth in [a list in shared memory](../../crates/os/src/guest_book.rs). The survivors signal it only if `/proc` still shows that birth, and no `exec` since.
 
-**Test.** `so_can_grandchildren_that_reach_none_of_the_ranks_descriptors` and the next, in `tests/suite/window_completion.rs`. Their jobs fail without the fix.
+**Test.** `so_can_grandchildren_that_reach_none_of_the_ranks_descriptors` and the next, in `tests/suite/files_and_windows/one_sided_completion.rs`. Their jobs fail without the fix.
 
 **Cost.** 512 bytes of shared memory for each rank. Beyond 63 such processes of one rank at a time, the next may still only read.

@@ -17,7 +17,7 @@ The variant `earlier_invalid_call` was no false alarm. That leader had made one 
 shrinks first or comes alone, so any error would be false in that one. Likewise a member cannot know the other group before its own leader has named it.
 That history still meets this in a second call, in 3 runs of 15. [Both have a test](../../tests/known/connection_waits_for_a_late_leader).
 
-**Test.** In `crates/sim/tests/sim/reminders.rs`, all failing before: `a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure`,
+**Test.** In `crates/sim/tests/sim/create/invalid_arguments.rs`, all failing before: `a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure`,
 `a_failure_reaches_the_other_group_though_the_late_leader_has_a_healthy_one_too`, and `trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes`.
 
 **Cost.** Protocol: two new answers. Up to 64 members tell the leader of a failed call. A group of only a late leader and a dead rank no longer fails the other group early.

@@ -9,4 +9,4 @@ Case: `handled_signal_kills_idle_spares`. Found by a model that wrote none of th
 **Fix.** While it is idle, a spare ignores SIGUSR1, SIGUSR2, SIGALRM and the real-time signals, unless it has a handler.
 Requests to end have [a fix of their own](sigterm-killed-idle-spares.md).
 
-**Test.** `an_idle_spare_outlives_a_signal_that_the_ranks_handle`, in `tests/suite/spares.rs`. It fails without the fix.
+**Test.** `an_idle_spare_outlives_a_signal_that_the_ranks_handle`, in `tests/suite/recovery/spares.rs`. It fails without the fix.

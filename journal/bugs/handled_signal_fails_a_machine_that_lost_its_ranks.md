@@ -8,4 +8,4 @@
 
 **Fix.** It waits unless a rank has since exited or died of such a request, or the request has found no rank left.
 
-**Test.** `a_signal_that_the_ranks_outlive_does_not_fail_a_machine_that_later_loses_them` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_signal_that_the_ranks_outlive_does_not_fail_a_machine_that_later_loses_them` in [spares.rs](../../tests/suite/recovery/spares.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing Fortran. Case: `handwritte
 
 **Fix.** Those modules leave a mark. In a program that has it, `MPI_REAL` must fill a buffer of a derived type, unless that type is too small to have wide reals.
 
-**Test.** `with_only_the_include_folder_a_module_refuses_a_widened_mpi_real` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `with_only_the_include_folder_a_module_refuses_a_widened_mpi_real` in [fortran.rs](../../tests/suite/interface/fortran.rs).
 
 **Cost.** Such a program must say `MPI_REAL4` for a part of an array of a derived type.

@@ -7,7 +7,7 @@ Here one member's groups were closed, and another's frames were stuck. So every 
 
 **Fix.** A member that has seen a broken link close a group waits, whatever else it has seen (`engine/src/fault/futility.rs`). Every round that counts has such a member.
 
-**Test.** The seed is in [futility.rs](../../crates/sim/tests/sim/futility.rs), and failed before.
+**Test.** The seed is in [lasting_broken_link.rs](../../crates/sim/tests/sim/recovery/lasting_broken_link.rs), and failed before.
 
 **Cost.** If a second outage closes a group within 8 to 20 s of the last round, the next shrink or rebuild now waits for the rest of that time too. It still does not wait if a member is lost.
 

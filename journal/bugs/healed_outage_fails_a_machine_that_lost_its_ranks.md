@@ -18,6 +18,6 @@ Yet `Tree::outlast_outages` keeps the same links open "so that the job's status 
 
 **Fix:** a neighbour that has answered since the ranks were lost may be silent for `SHOAL_OUTAGE_DEADLINE` more. An abort or `--timeout` ends the wait.
 
-**Test:** `a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status` in [spares.rs](../../tests/suite/spares.rs).
+**Test:** `a_machine_that_has_lost_its_ranks_waits_out_a_silence_for_the_jobs_status` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost:** if that neighbour then loses power, the launcher waits so long before it exits with its ranks' status.

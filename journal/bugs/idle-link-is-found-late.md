@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, restoring [tests that had been eas
 
 **Fix.** [Stalled waits test their links](link-unseen-while-its-peer-computes.md). A fault that hits only one of a node's ranks stays open: to test each pair of ranks was tried, and [filled slow links](soundings-filled-slow-links.md).
 
-**Test.** Four in [idle_links.rs](../../crates/sim/tests/sim/idle_links.rs) failed before the fix, and one is still expected to.
+**Test.** Four in [idle_links.rs](../../crates/sim/tests/sim/links/idle_links.rs) failed before the fix, and one is still expected to.

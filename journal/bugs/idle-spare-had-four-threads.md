@@ -8,6 +8,6 @@ Found by [the audit](../../tests/audit/README.md), with seeds 2138, 2158 and 217
 
 **Fix.** That thread is gone. The signal's handler rings the service thread's alarm, and the thread that sleeps in `MPI_Init` [wakes and asks](../../crates/os/src/exit/appeal.rs).
 
-**Test.** `an_idle_spare_has_no_more_threads_than_a_rank` in [spares.rs](../../tests/suite/spares.rs) counts four without the fix.
+**Test.** `an_idle_spare_has_no_more_threads_than_a_rank` in [spares.rs](../../tests/suite/recovery/spares.rs) counts four without the fix.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 **Fix.** While a member is silent, the engine hears of each use of the window, and fails it only for a streak in which the rank learns nothing (`crates/engine/src/rma/polling.rs`).
 Fetches are judged by their results, since a spin lock and a counter of tasks make the same calls. How often a rank calls says nothing either.
 
-**Test.** `a_window_outlasts_the_pause_of_a_member_that_nobody_needs` in `tests/suite/window_completion.rs`, and the unit tests of `polling.rs`.
+**Test.** `a_window_outlasts_the_pause_of_a_member_that_nobody_needs` in `tests/suite/files_and_windows/one_sided_completion.rs`, and the unit tests of `polling.rs`.
 
 **Cost.** During a silence each fetch waits for its result. Shoal cannot see loads and stores, so a rank that works by those alone, between syncs or unlocks, cannot be told from one that polls, and still gets the error.
 So does one that keeps fetching the same values. A loop that waits for a silent rank, but fetches something new in each turn, [got none](polling_that_fetches_news_hangs.md).

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `ignored_bu
 
 **Fix.** It has them.
 
-**Test.** `in_every_binding_a_loosely_described_buffer_works_if_its_data_are_not_in_doubt` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `in_every_binding_a_loosely_described_buffer_works_if_its_data_are_not_in_doubt` in [fortran.rs](../../tests/suite/interface/fortran.rs).

@@ -11,4 +11,4 @@ which is worse, since this model breaks a stated rule. An input that is opened f
 
 **Fix.** A sequential unit is [watched where it stands](unit_that_was_read_to_its_end_is_not_watched.md), which needs no guess. That page has the cost, and what is still open.
 
-**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/streams.rs), which was expected to fail until then.
+**Test.** `an_input_that_another_program_appends_to_is_not_taken_for_output` in [streams.rs](../../tests/suite/recovery/streams.rs), which was expected to fail until then.

@@ -12,7 +12,7 @@ The call has 0.1 s. It is not resumed if frames of the program lie inside it, if
 
 C++ buffers are now [found by the name of their type](../../crates/os/src/exit/objects.rs), which stripping leaves, in libraries too. For gfortran, `-lmpi_fortran` adds a note with the addresses.
 
-**Test.** `a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further` and `so_are_those_that_are_stripped_too_or_hidden_in_a_library` in [saving.rs](../../tests/suite/saving.rs)
+**Test.** `a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further` and `so_are_those_that_are_stripped_too_or_hidden_in_a_library` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs)
 fail without the fix. `it_is_not_if_the_handler_has_flushed_the_stream_or_the_write_cannot_end` holds what must not get worse.
 
 A loop that writes and flushes in all three languages was aborted by a timer at random. It lost lines in 7 of 100 runs before, and in none of 100 after, nor in 200 with static runtimes that were stripped. No file was damaged.
@@ -88,7 +88,7 @@ A third reader then found three more ways in which it damaged a file (all measur
 
 Each could be refused by one more rule, but nothing shows that the rules would then be complete. A rehearsal tells what the call has yet to write to one descriptor. It does not tell what the call has already done, or which stream it works on.
 To lose a buffer is better than to write it twice, so the rehearsal is gone, with its tests. The cost is the column "Without it" above.
-`a_flush_that_has_yet_to_come_to_its_write_does_not_convert_its_text_again` in [saving.rs](../../tests/suite/saving.rs) got 2 lines of 1 with the rehearsal.
+`a_flush_that_has_yet_to_come_to_its_write_does_not_convert_its_text_again` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs) got 2 lines of 1 with the rehearsal.
 
 **A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
 That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing waits. Case: `iprobe_betwe
 
 **Fix.** A probe that finds nothing holds its source against the view itself, [once probes have gone on](one-idle-probe-ends-a-job-for-a-pause.md).
 
-**Test.** `nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are` in [agent.rs](../../tests/suite/agent.rs).
+**Test.** `nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are` in [node_agent.rs](../../tests/suite/failures/node_agent.rs).
 
 **Cost.** A program that keeps probing for an optional message now has an error when its source is silent, as one that receives has.

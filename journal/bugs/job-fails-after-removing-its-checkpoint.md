@@ -10,7 +10,7 @@
 Under a wrapper only lost output counts. A failure may be that of the script's second program, which must not be resumed from the first one's checkpoint.
 The receipt stays, since with `--machines` another launcher may be the one that loses the output.
 
-**Tests.** `the_checkpoint_stays_if_the_result_is_lost_behind_srun` and `a_job_that_fails_after_finalizing_can_be_resumed` in [checkpoints.rs](../../tests/suite/checkpoints.rs). Both fail without the fix.
+**Tests.** `the_checkpoint_stays_if_the_result_is_lost_behind_srun` and `a_job_that_fails_after_finalizing_can_be_resumed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs). Both fail without the fix.
 
 **Cost.** One rename and one sync at the end of a job, and one more request between a rank and its launcher. A launcher that is killed, or that cannot see the directory from where `srun` is called, leaves the folder for the next job to remove.
 

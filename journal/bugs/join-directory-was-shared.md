@@ -10,6 +10,6 @@ Cases: `other_user_disables_respawn`.
 
 **Fix.** It is made with mode 0700. A given one is tightened if it is empty, and refused otherwise.
 
-**Test.** `no_other_user_can_write_in_a_join_directory` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `no_other_user_can_write_in_a_join_directory` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** Another user's directory is refused.

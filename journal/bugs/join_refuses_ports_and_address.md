@@ -8,6 +8,6 @@
 
 **Fix.** They need either option, and stand for `SHOAL_PORTS` and `SHOAL_ADDRESS`.
 
-**Test.** `a_newcomer_takes_its_address_and_ports_from_options` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_newcomer_takes_its_address_and_ports_from_options` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** None.

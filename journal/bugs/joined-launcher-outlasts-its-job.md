@@ -9,4 +9,4 @@ Found by a model that wrote none of the code, restoring [tests that had been eas
 **Fix.** A `shoal run` whose job has finished or was aborted leaves word of that in the join directory, with the processes that the job did without. A launcher that has only stopped ranks looks for it.
 Other launchers leave no such word.
 
-**Test.** `the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job` in [joining.rs](../../tests/suite/joining.rs).
+**Test.** `the_launcher_of_a_node_that_has_joined_and_is_stopped_ends_with_the_job` in [joining.rs](../../tests/suite/recovery/joining.rs).

@@ -8,6 +8,6 @@
 
 **Fix.** Launchers keep the list in the join directory, and one that has a stopped rank reads it there ([noticeboard.rs](../../crates/cli/src/launch/noticeboard.rs)).
 
-**Test.** `a_node_that_has_joined_respawns_its_only_rank_if_that_stays_stopped` in [spares.rs](../../tests/suite/spares.rs). It was seen to fail without the fix.
+**Test.** `a_node_that_has_joined_respawns_its_only_rank_if_that_stays_stopped` in [spares.rs](../../tests/suite/recovery/spares.rs). It was seen to fail without the fix.
 
 **Cost.** One more file in the join directory.

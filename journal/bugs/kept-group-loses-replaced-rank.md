@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Each pass puts the spares into all groups.
 
-**Test.** `a_spare_takes_its_place_in_the_groups_that_survivors_have_kept` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_spare_takes_its_place_in_the_groups_that_survivors_have_kept` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** None known.

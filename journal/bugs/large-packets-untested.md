@@ -57,7 +57,7 @@ That is [the known issue of many tablefuls](waiting-for-room.md), which a smalle
 
 Other threads met the refusal of `poll` too. A process that lowered its limit to under 5 files kept a core busy while it waited in a call, under 3 also between calls, and under 2 it kept two busy.
 Its sum was exact, and it had no error in 12 s (measured, with limits of 0, 1, 2, 4 and 5). All those sleeps now share `await_input`, which turns to `select` when `poll` is refused.
-`a_rank_that_has_lowered_its_limit_on_files_still_sleeps` in [surroundings.rs](../../tests/suite/surroundings.rs) found 100% of a core before. The cost is one refused call for each sleep of such a process.
+`a_rank_that_has_lowered_its_limit_on_files_still_sleeps` in [containers_and_limits.rs](../../tests/suite/launch/containers_and_limits.rs) found 100% of a core before. The cost is one refused call for each sleep of such a process.
 
 **That mend, attacked.** Under limits of 0 and 2 files, also with the library's descriptors above 2,000, waiting ranks used at most 0.05 s of a core in 3 s, and learnt of a killed rank at once (measured, 2x2 emulated).
 The transport's test that now asks `await_input` whether its bell rings is as strict.

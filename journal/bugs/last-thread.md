@@ -8,6 +8,6 @@ No case. A check of the promises found it.
 
 **Fix.** When the thread that initialised ends, another starts, which counts the threads ten times a second. It calls `exit(0)` once only the library's are left (`os/src/exit/vigil.rs`). That needs `/proc`.
 
-**Test.** `a_rank_exits_when_its_last_thread_ends_and_not_before` in [endings.rs](../../tests/suite/endings.rs) hangs without the fix.
+**Test.** `a_rank_exits_when_its_last_thread_ends_and_not_before` in [output_at_exit.rs](../../tests/suite/diagnosis/output_at_exit.rs) hangs without the fix.
 
 **Cost.** That thread, only in a process that outlives the thread which initialised and has yet to finalize.

@@ -10,7 +10,7 @@ Case: `recovery_waits_for_ever_on_stuck_rank`.
 That matches no call, so all get the same error, which names it. Its own call later gets that error too. Going on without it was the other choice,
 but a shrink must leave out no rank that is running.
 
-**Test.** `agreements_fail_at_the_deadline_and_leave_nobody_out` in crates/sim/tests/sim/recoveries.rs.
+**Test.** `agreements_fail_at_the_deadline_and_leave_nobody_out` in crates/sim/tests/sim/recovery/missed_news.rs.
 
 **Cost.** One more purpose in the agents' packets. Each agreement has a deadline of its own, so the documented loop gives up after three: the collective's, the vote's and the shrink's.
 

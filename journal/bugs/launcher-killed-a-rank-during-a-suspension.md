@@ -8,4 +8,4 @@ Case: `launcher_kills_a_rank_during_a_suspension`. Found by a model that wrote n
 
 **Fix.** A proxy that has a stopped rank reads its nodes' control blocks, and tells the supervisor.
 
-**Test.** `the_launcher_kills_no_stopped_rank_during_a_suspension`, in `tests/suite/debugging.rs`. It fails without the fix.
+**Test.** `the_launcher_kills_no_stopped_rank_during_a_suspension`, in `tests/suite/diagnosis/debugging.rs`. It fails without the fix.

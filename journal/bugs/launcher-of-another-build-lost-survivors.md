@@ -8,7 +8,7 @@ Case: `launcher_of_another_build_loses_survivors`. Found by a model that wrote n
 
 **Fix.** It passes such a node on to `shoal witness` of the tree that the node's library is in. Refusing the job would have broken every program that is linked to an earlier install.
 
-**Test.** `a_launcher_of_another_build_has_a_dead_node_confirmed`, in `tests/suite/spares.rs`. It fails without the fix.
+**Test.** `a_launcher_of_another_build_has_a_dead_node_confirmed`, in `tests/suite/recovery/spares.rs`. It fails without the fix.
 
 **A first attempt** passed that test, whose other build is a renamed copy, and failed with both real releases. Their witnesses lost the node's files, since the socket also delivered the sender's credentials.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Launchers tell each other when no rank is left on their side. Once that has held on all sides for 8 s, they stop announcing, and end respawned processes that have not been admitted.
 
-**Test.** `no_launcher_waits_once_the_ranks_of_all_machines_have_died` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `no_launcher_waits_once_the_ranks_of_all_machines_have_died` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** If a machine's ranks die in a cut of over 8 s, just as its only neighbour in the tree leaves, the rest of the job sees only silence.

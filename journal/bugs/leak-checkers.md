@@ -8,7 +8,7 @@ No case. It was noticed in an attack on [the exported `exit`](exit-sent-freed-me
 
 **Fix.** It keeps one.
 
-**Test.** `a_leak_checker_finds_nothing_of_the_librarys` in [fortran.rs](../../tests/suite/fortran.rs), whose program is reported without the fix. Where the system does not let the checker trace the process, it checks nothing.
+**Test.** `a_leak_checker_finds_nothing_of_the_librarys` in [fortran.rs](../../tests/suite/interface/fortran.rs), whose program is reported without the fix. Where the system does not let the checker trace the process, it checks nothing.
 
 **Cost.** A lock and a word for each attribute key and generalized request that Fortran makes; not measured.
 

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** They are given up again at each fault, and as the loop ends.
 
-**Test.** `a_rank_that_was_left_out_loses_a_file_that_it_has_opened_since` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_rank_that_was_left_out_loses_a_file_that_it_has_opened_since` in [streams.rs](../../tests/suite/recovery/streams.rs).

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing files in the resilient loo
 
 **Fix.** If the loop's error will be fatal, a thread ends the process as soon as it knows.
 
-**Test.** `a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew` in [streams.rs](../../tests/suite/streams.rs), seen to fail without the fix.
+**Test.** `a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew` in [streams.rs](../../tests/suite/recovery/streams.rs), seen to fail without the fix.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files in the resilient loo
 
 **Fix.** A commit that fails returns the exclusion, if there is one.
 
-**Test.** `the_commit_of_a_rank_that_was_left_out_returns_that_fault` in [streams.rs](../../tests/suite/streams.rs), seen to fail without the fix.
+**Test.** `the_commit_of_a_rank_that_was_left_out_returns_that_fault` in [streams.rs](../../tests/suite/recovery/streams.rs), seen to fail without the fix.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Case: `unmatched_send_hides_finalize`.
 nothing that waits can match, so a wait fails. A later request that can match sends a frame, and so is served as before. This replaces the question and the answer with which
 a finalizing rank gave up its freed receives.
 
-**Test.** `no_leftover_request_hides_that_a_rank_has_left` in `crates/sim/tests/sim/draining.rs` has long, held and wildcard requests at both ends. The next test matches them late. Both failed before the fix.
+**Test.** `no_leftover_request_hides_that_a_rank_has_left` in `crates/sim/tests/sim/messages/freed_receives.rs` has long, held and wildcard requests at both ends. The next test matches them late. Both failed before the fix.
 
 **Cost.** A send that fails in this way closes the communicator, and stops all traffic between the two, since no message may follow a lost one. Protocol: one answer in place of two. Time not measured.
 

@@ -10,7 +10,7 @@ Cases: `crash_is_hidden_after_leaving_a_shrunk_comm`, `acknowledging_a_living_ra
 
 **Fix.** Only members known to have failed are entered.
 
-**Test.** `having_left_a_communicator_is_no_excuse_for_a_later_crash` in [exit_status.rs](../../tests/suite/exit_status.rs).
+**Test.** `having_left_a_communicator_is_no_excuse_for_a_later_crash` in [exit_status.rs](../../tests/suite/launch/exit_status.rs).
 
 **A first try was undone,** since about 1 seed in 75 then failed. The oracle was wrong: in those seeds a process frees its communicators, is left out of a shrink, and later exits
 without finalizing, which is this very case. The oracle now demands the error there.

@@ -8,7 +8,7 @@ No case. It was found by reading the code that hears of exits.
 
 **Fix.** It registers once it has released the engine.
 
-**Test.** `a_librarys_constructor_may_call_mpi_while_another_thread_starts_its_first_request` in [exiting.rs](../../tests/suite/exiting.rs) hangs without the fix.
+**Test.** `a_librarys_constructor_may_call_mpi_while_another_thread_starts_its_first_request` in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs) hangs without the fix.
 
 **Cost.** None. That thread's call still waits for the constructor to return, as the first use of any C++ thread-local variable does.
 

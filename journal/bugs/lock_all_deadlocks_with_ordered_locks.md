@@ -12,6 +12,6 @@ If it has used the lock that the other needs, or that is its own, neither can go
 Taking every lock at once, or a count for the whole window, would have no cycle. But both make a rank wait for locks that it never uses, and the manual promises that it does not.
 Programs that rely on that would hang, such as `threads_wait_for_locks_apart`.
 
-**Test.** `locking_all_gives_way_to_locks_that_are_taken_in_order` and `a_cycle_of_locks_that_nobody_can_leave_fails_the_window`, in `tests/suite/window_completion.rs`.
+**Test.** `locking_all_gives_way_to_locks_that_are_taken_in_order` and `a_cycle_of_locks_that_nobody_can_leave_fails_the_window`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** Each cycle takes 40 ms to undo. A cycle through a rank that has other threads which may call MPI is never certain, so it [still hung](lock_cycle_hangs_with_threads.md).

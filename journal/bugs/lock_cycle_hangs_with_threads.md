@@ -8,6 +8,6 @@ Found by the model that wrote [the search for cycles](lock_all_deadlocks_with_or
 
 **Fix.** A rank notes which thread took each lock, and tells of that thread's wait. It counts as stuck once that has lasted 5 s. If only other threads wait, the taker may be computing, so it has until `SHOAL_DEADLINE`.
 
-**Test.** `a_cycle_of_locks_fails_the_window_though_ranks_have_other_threads`, in `tests/suite/window_completion.rs`. `a_lock_whose_thread_computes_is_in_no_cycle` guards the other side.
+**Test.** `a_cycle_of_locks_fails_the_window_though_ranks_have_other_threads`, in `tests/suite/files_and_windows/one_sided_completion.rs`. `a_lock_whose_thread_computes_is_in_no_cycle` guards the other side.
 
 **Cost.** A program that leaves a cycle standing for over 5 s, and then ends it from a thread that did not take the lock, gets the error. Until then it cannot be told from one that hangs.

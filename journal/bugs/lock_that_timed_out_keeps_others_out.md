@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** A failed wait sends `Unlock`, which now takes the ticket back too.
 
-**Test.** `a_wait_for_a_lock_that_has_timed_out_keeps_nobody_from_it`, in `tests/suite/window_completion.rs`.
+**Test.** `a_wait_for_a_lock_that_has_timed_out_keeps_nobody_from_it`, in `tests/suite/files_and_windows/one_sided_completion.rs`.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** The handle's own descriptor is mapped if it can be read. Otherwise a second is kept until the close.
 
-**Test.** `a_write_with_holes_keeps_the_programs_lock` in tests/suite/file_losses.rs.
+**Test.** `a_write_with_holes_keeps_the_programs_lock` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** Such a write keeps two more descriptors for a file that is only written.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** A second page, to which no stream points, voids the evidence if it is mapped in too.
 
-**Test.** `locking_memory_is_no_read` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `locking_memory_is_no_read` in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** In such a model, a close or a rewind hides a read again.

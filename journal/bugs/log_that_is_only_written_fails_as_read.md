@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing [the watch on units](parke
 
 **Fix.** That holds only for a unit that stood after its end at the recovery.
 
-**Test.** `a_write_of_no_characters_is_no_read` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix.
+**Test.** `a_write_of_no_characters_is_no_read` in [streams.rs](../../tests/suite/recovery/streams.rs), whose job was seen to fail without the fix.
 
 **Cost.** None. A pass that finds the end of its log by reading on to it is still refused, since one that wants those records makes the same calls. It must rewind first.

@@ -13,7 +13,7 @@ of 48 s gives no error. That wait ends if a member fails or falls silent, so it 
 Some such error has to stay. Until a link comes back, it looks like one that never will. A shrink must return within 30 s and leave out no rank that can be reached,
 so only an error can end the loop.
 
-**Test.** The last two of [futility.rs](../../crates/sim/tests/sim/futility.rs), and `a_futile_shrink_does_not_read_as_being_left_out` in [error.rs](../../crates/mpi/src/error/mod.rs).
+**Test.** The last two of [lasting_broken_link.rs](../../crates/sim/tests/sim/recovery/lasting_broken_link.rs), and `a_futile_shrink_does_not_read_as_being_left_out` in [error.rs](../../crates/mpi/src/error/mod.rs).
 
 **Cost.** A loop on a link that never comes back ends 24 s later. A recovery may come up to 20 s after the link is back, where it was 8. No packet changes.
 

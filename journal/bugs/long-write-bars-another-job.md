@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to files.
 
 **Fix.** It takes a new lock every 250 ms. One system call that takes over 2 s still looks stalled.
 
-**Test.** `a_long_write_that_gets_on_bars_no_other_job` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `a_long_write_that_gets_on_bars_no_other_job` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It does, until `SHOAL_OUTAGE_DEADLINE`.
 
-**Test.** `the_loop_waits_for_a_broken_link_as_for_any_outage` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `the_loop_waits_for_a_broken_link_as_for_any_outage` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** A link that never heals ends the job later.

@@ -9,4 +9,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 **Fix.** A rank frees the pass's communicators before the vote, which ends their agreements. Making the agreement an allreduce was tried first.
 An independent trial showed that it then matched other collectives, and hung if the ranks' handlers differed.
 
-**Test.** `an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

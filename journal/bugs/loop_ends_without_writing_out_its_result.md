@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The end of a pass does so too.
 
-**Test.** `the_loop_fails_and_keeps_its_checkpoint_if_output_is_lost_after_the_last_commit` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `the_loop_fails_and_keeps_its_checkpoint_if_output_is_lost_after_the_last_commit` in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** One more sync of each open file.

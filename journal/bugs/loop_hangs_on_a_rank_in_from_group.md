@@ -10,4 +10,4 @@ Found by a model that wrote none of the code, testing calls that make communicat
 
 Failing on the revocation alone would be wrong: a program may revoke, and then recover by this very call.
 
-**Test.** `a_call_fails_if_a_member_has_skipped_it_and_waits_to_recover`, in `crates/sim/tests/sim/generations.rs`.
+**Test.** `a_call_fails_if_a_member_has_skipped_it_and_waits_to_recover`, in `crates/sim/tests/sim/create/after_recovery.rs`.

@@ -9,7 +9,7 @@ Case: `revoke_is_lost_in_long_cut`.
 **Fix.** Whoever knows of a revocation announces it again when its notice lapses, if a member was silent meanwhile
 ([revocations.rs](../../crates/engine/src/fault/revocations.rs)). That outlasts freeing the communicator, and ends once the member is heard or has failed.
 
-**Test.** `a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes` in crates/sim/tests/sim/recoveries.rs.
+**Test.** `a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes` in crates/sim/tests/sim/recovery/missed_news.rs.
 
 **Cost.** While a member stays silent, each revoked communicator that it is in keeps a place among the agents' notices, and is spread again every 30 s. Not measured.
 

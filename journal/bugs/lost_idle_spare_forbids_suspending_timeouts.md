@@ -14,6 +14,6 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** the command asks which nodes have no working rank, and only warns of those. The job no longer says that spares answer again while its timeouts are off.
 
-**Test:** `timeouts_can_be_suspended_while_an_idle_spare_is_silent` in [debugging.rs](../../tests/suite/debugging.rs).
+**Test:** `timeouts_can_be_suspended_while_an_idle_spare_is_silent` in [debugging.rs](../../tests/suite/diagnosis/debugging.rs).
 
 **Last release:** has it too.

@@ -8,6 +8,6 @@
 
 **Fix.** The task of a crashed rank reports that end, and goes on passing on the helper's output. The job fails only if the helper is still there when the step is ended.
 
-**Test.** `what_a_lost_rank_has_left_running_may_last_as_long_as_the_job` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `what_a_lost_rank_has_left_running_may_last_as_long_as_the_job` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** Such a helper that never ends holds the step for 30 s after the last rank.

@@ -33,4 +33,4 @@ Each takes a millisecond for every node but one, which is the time of two such p
 Real processes [took 24.0 s](../promise-checks.md) for the second row on cores of their own, so the rate explains all of that.
 
 **Still open.** A higher rate only moves the bound. The mend is to decide a run of queued agreements in one ballot, which changes the agents' protocol and its proof. That was [done later](queued-agrees-were-late.md).
-In `crates/sim/tests/sim/extremes.rs`, `any_number_of_them_end_in_time` is expected to fail, and the test before it holds that the time grows only in proportion.
+In `crates/sim/tests/sim/failures/many_communicators.rs`, `any_number_of_them_end_in_time` is expected to fail, and the test before it holds that the time grows only in proportion.

@@ -7,7 +7,7 @@ A valid model that chooses its level by the parity of its protected step makes t
 Both were run: they saved the same values at step 5, and after the same restore one ended on 3145728 and the other on 786432.
 
 **`move_alloc`.** The commit saved a freed block. It now asks `malloc` for blocks of each array's size, and ends the job if one overlaps the array. That never blames a live array.
-`a_commit_refuses_an_array_that_move_alloc_has_freed` in [checkpoints.rs](../../tests/suite/checkpoints.rs) was seen to fail without it. It costs up to 8 allocations for each array of at most 32 MiB, and was not timed.
+`a_commit_refuses_an_array_that_move_alloc_has_freed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs) was seen to fail without it. It costs up to 8 allocations for each array of at most 32 MiB, and was not timed.
 
 It misses a block that `malloc` does not offer, above all one that has been allocated again. That is live memory at the protected address, just as in a valid model.
 Standing in for `free` would not close the gap, since a model that rotates its time levels by `move_alloc` frees nothing.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `mpi_real_f
 
 **Fix.** A widened `MPI_REAL` is refused for every derived type, as in the last release.
 
-**Test.** `mpi_real_has_8_bytes_when_mpifort_widens_reals` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `mpi_real_has_8_bytes_when_mpifort_widens_reals` in [fortran.rs](../../tests/suite/interface/fortran.rs).

@@ -8,7 +8,7 @@ No case: seed 5000200015701 of the simulator found it, with small tables.
 
 **Fix.** A stalled muster is held against them too.
 
-**Test.** `when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken`, in `crates/sim/tests/sim/in_a_row.rs`.
+**Test.** `when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken`, in `crates/sim/tests/sim/links/faults_in_a_row.rs`.
 
 **Cost.** Like a collective, such a muster may fail for a broken link among its parent's nodes that it does not need.
 

@@ -12,7 +12,7 @@ And the letters of both calls went by the same group with the same tag.
 
 **Fix.** A muster compares the digest in every letter, so its root hears of a difference before anybody succeeds. One that has a parent moves its tag above all of a connection's (`compound/muster.rs`).
 
-**Test.** `nor_does_the_call_succeed_for_any_of_them` and the three after it in `crates/sim/tests/sim/founding.rs`, which failed before.
+**Test.** `nor_does_the_call_succeed_for_any_of_them` and the three after it in `crates/sim/tests/sim/create/under_faults.rs`, which failed before.
 Twelve real processes also made eight random series of 600 calls of all four kinds with one tag, with ranks that were late, and in half the series ranks that erred. Exactly the rejected calls failed.
 
 **Cost.** Protocol: the tag of such letters. Two ranks that wait for each other in these two calls are now [crossed](crossed-calls.md), and have their errors after 4.3 s (measured), where one had it at once.

@@ -8,4 +8,4 @@
 
 **Fix.** A launcher marks the directory that it gives its ranks. An inner one ignores that directory unless it has `--join`.
 
-**Test.** `a_rank_of_a_job_that_respawns_can_launch_another_job` in [nesting.rs](../../tests/suite/nesting.rs) fails without the fix.
+**Test.** `a_rank_of_a_job_that_respawns_can_launch_another_job` in [nested_launches.rs](../../tests/suite/launch/nested_launches.rs) fails without the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** The script names the cause and the remedy, and the changelog has the step. It does not use the new launcher: the old library tells that nothing, so status 0 would have no evidence.
 
-**Test.** `the_batch_script_names_a_launcher_that_is_too_old_for_it` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `the_batch_script_names_a_launcher_that_is_too_old_for_it` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** None.

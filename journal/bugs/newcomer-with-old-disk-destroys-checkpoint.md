@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It counts the files first. A shortfall is a failed write.
 
-**Test.** `a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Rank 0 lists the folder until it is full, in the end once a second. While that node stays, nothing more reaches the disk, and each failure is reported.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing new spares.
 
 **Fix.** The lowest rank that is no replacement does so too, unless the checkpoint has its mark.
 
-**Test.** `a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).

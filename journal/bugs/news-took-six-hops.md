@@ -50,7 +50,7 @@ When one of 1,000 nodes loses power, 500 now list their links to it. For two sec
 
 The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In four more, with the machine's load at up to 470, it sent 205, 196, 194 and 199 (measured). So the margin is thin.
 
-**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/sim/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix.
+**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [waiting_crowds.rs](../../crates/sim/tests/sim/failures/waiting_crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix.
 In such jobs the oracle's allowance for a stalled collective now begins at 200 nodes, and not 160. It cannot be 256, since a long call there needs 171 probes and answers a second, and 44 or so of the rest.
 
 **Cost.** A report has one more flag. A link that the call does not need is found up to a second later, after at most 9.2 s. A long collective that is stalled on 200 nodes still passes the budget, by calculation.
@@ -68,7 +68,7 @@ The link was cut just after its probe, and 3 s later its prober was cut off. The
 
 The last column is an attempt at a mend. It cannot help in the second row, where the prober does not know that others have started a further call. There, cutting off a bystander took 10.3 s too, against 9.3.
 Inquiries could carry that news, but at up to a second for each hop, and a probe is due within 1.5 s. That was not built. The 10 seconds come first, so **every link of a collective is probed every 1.5 s again,** and the report's flag is gone.
-`two_faults_are_found_in_time_if_the_next_call_needs_the_link` and the test after it in [crowds.rs](../../crates/sim/tests/sim/crowds.rs) failed before.
+`two_faults_are_found_in_time_if_the_next_call_needs_the_link` and the test after it in [waiting_crowds.rs](../../crates/sim/tests/sim/failures/waiting_crowds.rs) failed before.
 
 The saving of relays stays. It was compared with the code without it in 210 runs on 120 to 256 nodes, with up to three stalled communicators, long calls, receives, late members and a tenth of the datagrams lost.
 A member made another call, left, died or paused, in some runs behind one-way cuts from all its neighbours. No error was lost, the latest came after 7.3 s in both, and a pause of 2 s gave none.

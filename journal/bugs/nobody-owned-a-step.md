@@ -10,6 +10,6 @@ Cases: `mpiexec_in_slurm_*`, `mpiexec_puts_heterogeneous_job_on_one_node`, `batc
 
 **Fix.** `mpiexec` stays as its parent. Each task reports on a marked line, and the ledger of `shoal run` judges. The script uses the same code.
 
-**Test.** `a_task_that_is_lost_with_its_node_fails_the_job` in [slurm.rs](../../tests/suite/slurm.rs). The four tests after it cover the rest.
+**Test.** `a_task_that_is_lost_with_its_node_fails_the_job` in [slurm.rs](../../tests/suite/launch/slurm.rs). The four tests after it cover the rest.
 
 **Cost.** One more process for each rank. The script's input goes to rank 0 alone.

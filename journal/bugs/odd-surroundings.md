@@ -12,7 +12,7 @@ No case. All came from the attack on [the session with no number](session-zero.m
 
 Three errors are prompt but poorly worded, and were left: with no `/dev/null` the launcher blames the program; with `ulimit -f 0` a rank dies of SIGXFSZ; and with loopback down, `MPI_Init` calls a node cut off.
 
-**Test.** [containers.rs](../../crates/cli/tests/launcher/containers.rs) and [surroundings.rs](../../tests/suite/surroundings.rs) hold the first four rows, and each failed before its fix. The last row was checked by hand.
+**Test.** [containers.rs](../../crates/cli/tests/launcher/containers.rs) and [containers_and_limits.rs](../../tests/suite/launch/containers_and_limits.rs) hold the first four rows, and each failed before its fix. The last row was checked by hand.
 
 **Cost.** One comparison in each allocation, which was not measured. A rank that runs out of memory leaves no core.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A recovery attaches what was attached before the loop, empty.
 
-**Test.** `a_failed_pass_leaves_no_buffer_attached` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_failed_pass_leaves_no_buffer_attached` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** None known.

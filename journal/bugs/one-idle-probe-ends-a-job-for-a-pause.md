@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fix of loops of probes
 
 **Fix.** Probes must have come at most 2.6 s apart for 2 s, or have gone on for 7.2 s of the silence.
 
-**Test.** `a_single_probe_does_not` in [agent.rs](../../tests/suite/agent.rs).
+**Test.** `a_single_probe_does_not` in [node_agent.rs](../../tests/suite/failures/node_agent.rs).
 
 **Cost.** A loop whose probes are further apart has its error 7.2 s later.

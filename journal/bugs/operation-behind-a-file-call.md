@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** It waits in the loop.
 
-**Test.** `a_users_operation_runs_while_a_call_waits_for_a_files_thread` in tests/suite/file_losses.rs.
+**Test.** `a_users_operation_runs_while_a_call_waits_for_a_files_thread` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** None.

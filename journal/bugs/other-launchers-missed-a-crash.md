@@ -14,7 +14,7 @@ A witness keeps the rank's output open, since neither a pipeline nor `mpirun` en
 
 A shield that turns a signal into an exit code, as under Hydra, was rejected. It cannot serve Python or a pipeline, and it would fail jobs that recover.
 
-**Test.** `a_pipeline_hides_no_crash_from_another_launcher` in [exit_status.rs](../../tests/suite/exit_status.rs), and [status_rule.rs](../../tests/suite/status_rule.rs).
+**Test.** `a_pipeline_hides_no_crash_from_another_launcher` in [exit_status.rs](../../tests/suite/launch/exit_status.rs), and [status_rule.rs](../../tests/suite/launch/status_rule.rs).
 
 **Cost.** One more short-lived process for each such rank. A wrapper does not get to act on a failed `MPI_Finalize`, and Slurm then gives 137.
 If all ranks are killed before any has got through the first part of `MPI_Init`, no code of Shoal's is left to tell anybody.

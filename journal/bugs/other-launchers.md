@@ -16,7 +16,7 @@ Only the life words confirm a death, as before. The witness is no child of the p
 
 For Hydra, the rank must not be the proxy's child. [shield.sh](../../examples/shield.sh) stands between them, and docs/recovery.md prescribes it.
 
-**Test.** [sites.rs](../../tests/suite/sites.rs). By hand, the survivors also went on in 3 of 3 runs with `proctrack/pgid`, with and without the wrapper. `proctrack/cgroup` was not tried.
+**Test.** [other_launchers.rs](../../tests/suite/launch/other_launchers.rs). By hand, the survivors also went on in 3 of 3 runs with `proctrack/pgid`, with and without the wrapper. `proctrack/cgroup` was not tried.
 There, with no wrapper, the witness races Slurm's clean-up, and if it loses the node is silent as before.
 
 **Cost.** One sleeping process on each node of a job that has several, and two `exec`s in its host's `MPI_Init`. The time was not measured. No packet has changed.

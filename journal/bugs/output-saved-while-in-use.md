@@ -16,7 +16,7 @@ all have halted outside it. Each stream is flushed once, with its own patience, 
 looked for at the end, in every scope. C++ buffers are [found in memory](../../crates/os/src/exit/cpp.rs), since static destructors
 might remove files or call MPI.
 
-**Test.** [saving.rs](../../tests/suite/saving.rs), in which inotify sends the signal just as a write returns. All seven fail without the fix.
+**Test.** [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs), in which inotify sends the signal just as a write returns. All seven fail without the fix.
 
 A stress of four threads that write without pause, ended at random by SIGTERM or by a handler's abort, damaged no file in 200 runs. One run lost the
 Fortran buffers: the handler had interrupted gfortran, probably while it held the lock on its table of units.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the launchers. Case: `own_
 
 **Fix.** It applies only to the streams that the process had when the library was loaded, or at start-up with the Rust API.
 
-**Test.** `sigpipe_from_a_programs_own_filter_is_a_failure` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `sigpipe_from_a_programs_own_filter_is_a_failure` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).
 
 **Cost.** The job also fails if it was the wrapper's `head` that ended the program's own filter.

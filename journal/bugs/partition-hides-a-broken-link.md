@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, restoring [tests that had been eas
 
 **Fix.** [Statuses list stuck processes](error-late-after-two-faults.md).
 
-**Test.** Two in [in_a_row.rs](../../crates/sim/tests/sim/in_a_row.rs) failed before the fix.
+**Test.** Two in [faults_in_a_row.rs](../../crates/sim/tests/sim/links/faults_in_a_row.rs) failed before the fix.

@@ -10,7 +10,7 @@ It added the two, though they were the same 4 s, and passed that age on to other
 **Fix.** A node whose pings all take 1.2 s lists no links, and blames none that others list. No agent then blamed one in 12 runs (measured).
 To correct the age at the node that woke was tried first, and left the error to those that it told.
 
-**Test.** `nor_does_a_short_pause_beside_a_deep_queue`, now in [damage.rs](../../crates/sim/tests/sim/damage.rs).
+**Test.** `nor_does_a_short_pause_beside_a_deep_queue`, now in [damage.rs](../../crates/sim/tests/sim/links/damage.rs).
 
 **Cost.** Behind such a queue, a broken link and then a partition take up to 15 s again, and the queue adds to that. No packet changes.
 

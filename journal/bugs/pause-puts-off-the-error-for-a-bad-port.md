@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the simulator's failing se
 
 **Fix.** A node that finds itself cut off within 2.5 s of a suspension says so in its status. The others then count its silence from before the pause. Holding heartbeats back instead would let pauses of a healthy node add up to a silence.
 
-**Test.** `a_pause_does_not_put_off_the_error_for_a_node_that_loses_large_packets` in [faults.rs](../../crates/sim/tests/sim/faults.rs).
+**Test.** `a_pause_does_not_put_off_the_error_for_a_node_that_loses_large_packets` in [soak.rs](../../crates/sim/tests/sim/failures/soak.rs).
 
 **Cost.** A status has one more byte.

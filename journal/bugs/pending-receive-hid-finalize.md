@@ -8,7 +8,7 @@ No case. A second reader found it while trying to break [the fix for freed recei
 
 **Fix.** It now says the first alone (`Answer::OnlyListening`). That ends the waits of receives and probes, and a later send still reaches the pending receive.
 
-**Test.** `a_pending_receive_does_not_hide_that_a_rank_has_finalized` in `crates/sim/tests/sim/draining.rs`.
+**Test.** `a_pending_receive_does_not_hide_that_a_rank_has_finalized` in `crates/sim/tests/sim/messages/freed_receives.rs`.
 
 **Cost.** Protocol: one new answer. Time not measured.
 

@@ -13,7 +13,7 @@ or lacked a rank. So a later program's fences do not seem to wait for every task
 
 **Fix.** `MPI_Init` refuses a second program, and says why. It looks before its first fence. When it looked after that, 3 runs of 954 on crowded cores hung, and now none of 1,281 did.
 
-**Test.** `a_tasks_second_program_is_refused` in [pmix.rs](../../tests/suite/pmix.rs).
+**Test.** `a_tasks_second_program_is_refused` in [pmix.rs](../../tests/suite/launch/pmix.rs).
 
 **Cost.** Such scripts, which worked by chance, need one launch for each program.
 

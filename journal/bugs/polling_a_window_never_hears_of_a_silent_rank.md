@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** Every call that synchronizes or completes accesses fails the window if a member is silent. Watching only a rank that starts no requests would miss a spin lock on a third rank's part.
 
-**Test.** `polling_a_window_notices_a_paused_member`, in `tests/suite/window_completion.rs`.
+**Test.** `polling_a_window_notices_a_paused_member`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** A pause of over 7.2 s failed a window that others were using, even if none of them needed the paused rank. That was [mended later](idle_members_pause_ends_a_window_job.md).

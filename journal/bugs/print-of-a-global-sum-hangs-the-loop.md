@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A thread tries each unit after a fault. If one stays locked for 8 s, the loop fails and says why. The statement cannot be ended, since nothing has its parameters.
 
-**Test.** `a_fault_inside_a_fortran_statement_is_an_error_and_no_hang` in [mishaps.rs](../../tests/suite/mishaps.rs).
+**Test.** `a_fault_inside_a_fortran_statement_is_an_error_and_no_hang` in [mishaps.rs](../../tests/suite/recovery/mishaps.rs).
 
 **Cost.** Such a job still does not recover.

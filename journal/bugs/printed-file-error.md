@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** It no longer does.
 
-**Test.** `printing_an_error_does_not_handle_it` in tests/suite/file_losses.rs.
+**Test.** `printing_an_error_does_not_handle_it` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** A program that prints the error of an optional file must set a handler.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, by reading.
 
 **Fix.** A blocking probe is also known by its tag. Two with the same tag wait for the same message, and still share one.
 
-**Test.** `probes_for_different_tags_have_their_own_deadlines`, in `crates/sim/tests/sim/deadlines.rs`.
+**Test.** `probes_for_different_tags_have_their_own_deadlines`, in `crates/sim/tests/sim/messages/deadlines.rs`.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `put_of_wid
 
 **Fix.** `MPI_REAL` has [one size](probe-counts-wide-reals-twice.md).
 
-**Test.** `mpi_real_has_8_bytes_when_mpifort_widens_reals` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `mpi_real_has_8_bytes_when_mpifort_widens_reals` in [fortran.rs](../../tests/suite/interface/fortran.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** `commit` refuses an array whose memory nothing else holds.
 
-**Test.** `python_refuses_an_array_that_a_restore_would_not_bring_back` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `python_refuses_an_array_that_a_restore_would_not_bring_back` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** One that is still held under another name cannot be told.

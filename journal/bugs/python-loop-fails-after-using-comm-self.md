@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Communicators of one outlive their pass. Dropping the attributes instead would skip libraries' clean-up.
 
-**Test.** `a_communicator_of_one_outlives_its_pass` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_communicator_of_one_outlives_its_pass` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** One that each pass makes anew leaks at each fault.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Python.
 
 **Fix.** Before that call fails, the last request goes on from a copy, if it is a standard send.
 
-**Test.** `a_send_outlives_the_failure_of_pythons_sendrecv` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_send_outlives_the_failure_of_pythons_sendrecv` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

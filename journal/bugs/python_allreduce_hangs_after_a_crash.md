@@ -9,6 +9,6 @@ Found by a model that wrote none of the code, testing Python programs.
 **Fix.** mpi4py sets an attribute on the parent, and has `MPI_Comm_dup` store the handle at the address that is its value. Such a duplicate is now revoked with its parent, as those of windows and files are.
 Revoking every duplicate would break ULFM programs that keep one for their recovery.
 
-**Test.** `revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py`, in `tests/suite/examples.rs`. It also fails if mpi4py changes how it keeps the duplicate.
+**Test.** `revoking_a_communicator_ends_the_lower_case_reductions_of_mpi4py`, in `tests/suite/interface/examples.rs`. It also fails if mpi4py changes how it keeps the duplicate.
 
 **Cost.** At first this [also reached other libraries' duplicates](revoke_reaches_a_librarys_own_duplicate.md).

@@ -9,6 +9,6 @@ Found by a model that wrote none of the code.
 **Fix.** The count is compared with that of an object which is passed in the same way.
 Letting the first commit decide was rejected, since it would miss [a series that grows](python_commit_misses_a_series_that_began_empty.md) before that commit.
 
-**Test.** The ways `unpacked` of `python_refuses_an_array_that_a_restore_would_not_bring_back` in [rollback.rs](../../tests/suite/rollback.rs). The valid one was seen to fail without the fix.
+**Test.** The ways `unpacked` of `python_refuses_an_array_that_a_restore_would_not_bring_back` in [rollback.rs](../../tests/suite/recovery/rollback.rs). The valid one was seen to fail without the fix.
 
 **Cost.** None. An empty array in a variable that is then rebound is still refused, since that series does just the same.

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing the clients.
 
 **Fix.** Python's pass is never left so. The error ends the job, as its handler says, and names the fault.
 
-**Test.** `no_fault_jumps_over_pythons_interpreter` in [rollback.rs](../../tests/suite/rollback.rs), whose job was seen to fail without the fix.
+**Test.** `no_fault_jumps_over_pythons_interpreter` in [rollback.rs](../../tests/suite/recovery/rollback.rs), whose job was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** A fault that ends one write also ends those that were queued by then.
 
-**Test.** `writes_in_a_queue_all_fail_within_ten_seconds` in tests/suite/file_losses.rs.
+**Test.** `writes_in_a_queue_all_fail_within_ten_seconds` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** They fail even if the outage ends a moment later.

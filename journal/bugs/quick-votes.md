@@ -8,6 +8,6 @@
 
 **Fix.** It is deleted. [The patch](../quick-votes.patch) keeps it.
 
-**Test.** crates/sim/tests/sim/votes.rs pauses each rank after every turn of three agrees. Six seeds are in faults.rs.
+**Test.** crates/sim/tests/sim/recovery/agree.rs pauses each rank after every turn of three agrees. Six seeds are in faults.rs.
 
 **Cost.** An agree takes a millisecond a node again: [15 ms for 0.3](../quick-votes.md) on 16 nodes, as measured when it was built. 12,000 queued agrees on 4 nodes miss the 30 s on an open communicator too (simulated).

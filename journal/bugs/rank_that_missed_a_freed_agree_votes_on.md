@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing [a mend for freed communic
 
 **Fix.** The mend is undone, so a rank that has heard the result leaves before its next agree. As before, it does not leave inside the free itself, but at its next check for faults. Whether a collective can pass in between was not tried.
 
-**Test.** `it_is_out_before_another_agree_can_end`, in `crates/sim/tests/sim/outages.rs`. It was not run with the mend in place.
+**Test.** `it_is_out_before_another_agree_can_end`, in `crates/sim/tests/sim/recovery/outages.rs`. It was not run with the mend in place.
 
 **Cost.** The earlier bug is open again.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** An empty `READ` with `POS=` sets the count too.
 
-**Test.** `a_unit_with_stream_access_may_be_read_at_its_first_position` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_unit_with_stream_access_may_be_read_at_its_first_position` in [streams.rs](../../tests/suite/recovery/streams.rs).

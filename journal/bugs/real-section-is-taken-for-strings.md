@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `real_secti
 
 **Fix.** The type of each reference is followed by [the plug-in](../fortran-buffers.md#the-plug-in).
 
-**Test.** `valid_calls_that_look_like_refused_ones_work` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `valid_calls_that_look_like_refused_ones_work` in [fortran.rs](../../tests/suite/interface/fortran.rs).

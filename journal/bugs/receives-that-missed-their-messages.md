@@ -19,7 +19,7 @@ Cases: `halo_hangs_behind_held_messages`, `wildcard_misses_own_message`. The thi
 2. A wildcard is not hopeless while the rank has frames from itself to take in, or holders to ask.
 3. Whenever a message waits so, its sender is asked for its first held message. So more news is sure to come.
 
-**Test.** The first three of `crates/sim/tests/sim/matching.rs`. Each failed before its fix.
+**Test.** The first three of `crates/sim/tests/sim/messages/matching.rs`. Each failed before its fix.
 
 **Cost.** None in protocol. In the third, one more ask may pass the limit on queued asks for each such sender.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A rank's own revocation also does, where its program has had the error. It does not for a completed send that was cut off.
 
-**Test.** `revoking_makes_up_for_a_failed_receive_but_not_for_completed_sends` in crates/sim/tests/sim/finalizing.rs.
+**Test.** `revoking_makes_up_for_a_failed_receive_but_not_for_completed_sends` in crates/sim/tests/sim/failures/finalizing.rs.
 
 **Cost.** After a broken link such a program must still shrink once.

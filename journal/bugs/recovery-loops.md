@@ -14,7 +14,7 @@ of one outage add up. A link that is known to be broken fails a group in 0.6 s, 
 an outage of ten seconds would use them up. The examples print the error and fail. The Python one now votes on each batch, since a fault
 in its recovery was fatal. The library does not evict an end of the link: that is a healthy node, and the program's to give up.
 
-**Test.** [futility.rs](../../crates/sim/tests/sim/futility.rs), and `an_example_that_gives_up_says_why_and_fails` in [examples.rs](../../tests/suite/examples.rs).
+**Test.** [lasting_broken_link.rs](../../crates/sim/tests/sim/recovery/lasting_broken_link.rs), and `an_example_that_gives_up_says_why_and_fails` in [examples.rs](../../tests/suite/interface/examples.rs).
 
 **Cost.** No new packets. A job that used to outlast an outage of over half a minute now gets an error, after which it may try again. A recovery
 may come up to 8 s after the link is back.

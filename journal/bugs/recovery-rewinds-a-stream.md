@@ -10,7 +10,7 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 A copy of the descriptor shows a stream that was closed where it was parked.
 A model that meets the end and then rewinds or reopens is found out by later fixes, for [C](closing_an_input_fails_a_recovered_model.md) and [Fortran](parked_unit_that_is_rewound_at_its_end.md).
 
-**Test.** `a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record` in [rollback.rs](../../tests/suite/rollback.rs). The test of rewinding in mishaps.rs now demands the exact output if the model rewinds, and the error otherwise.
+**Test.** `a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record` in [rollback.rs](../../tests/suite/recovery/rollback.rs). The test of rewinding in mishaps.rs now demands the exact output if the model rewinds, and the error otherwise.
 
 **Cost.** The model that keeps its records was right in the last release, and now ends with an error at its first fault. It cannot be told from the one that skips, which was wrong.
 

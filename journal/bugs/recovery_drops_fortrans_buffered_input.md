@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** Only a unit that has met the end is, and that has nothing buffered.
 
-**Test.** `fortran_keeps_what_it_has_read_ahead_of_a_pipe` in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `fortran_keeps_what_it_has_read_ahead_of_a_pipe` in [streams.rs](../../tests/suite/recovery/streams.rs).

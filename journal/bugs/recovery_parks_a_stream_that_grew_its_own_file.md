@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** The guess is gone.
 
-**Test.** `a_recovery_leaves_a_stream_that_has_grown_its_own_file_in_place`, in [streams.rs](../../tests/suite/streams.rs).
+**Test.** `a_recovery_leaves_a_stream_that_has_grown_its_own_file_in_place`, in [streams.rs](../../tests/suite/recovery/streams.rs).
 
 **Cost.** The bug that the guess was for is open again.

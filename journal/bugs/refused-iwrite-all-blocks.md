@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** It joins the queue of collective calls.
 
-**Test.** `a_nonblocking_collective_write_that_is_refused_waits_for_nobody` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `a_nonblocking_collective_write_that_is_refused_waits_for_nobody` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

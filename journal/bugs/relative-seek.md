@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** One hold covers both.
 
-**Test.** `a_relative_seek_undoes_no_write_of_another_thread` in tests/suite/file_losses.rs.
+**Test.** `a_relative_seek_undoes_no_write_of_another_thread` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** None.

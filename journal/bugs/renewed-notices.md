@@ -11,7 +11,7 @@ It fed itself with the usual tables too. Beside a paused rank, each of 8 nodes s
 notices that have made way now take further turns in the view, which costs no packet. A rank repeats a revocation at most every 10 s.
 Without that limit, a first version never came to rest beyond 8,192 revocations: the rank and its agent answered each other for ever.
 
-**Test.** [renewals.rs](../../crates/sim/tests/sim/renewals.rs), and `errors_that_have_made_way_take_more_turns` in the agent's tests of notices.
+**Test.** [full_views.rs](../../crates/sim/tests/sim/failures/full_views.rs), and `errors_that_have_made_way_take_more_turns` in the agent's tests of notices.
 
 **Cost.** No change of format. While a node holds over 4,096 notices its view is up to twice as long, and beyond 8,192 it changes every 2 s.
 

@@ -14,7 +14,7 @@ Cases, in the table's order: `repeated_agree_gets_another_agrees_result`, `abort
 | An idle spare counted against the quorum | It was enrolled before the rebuild was refused | The proposer compares programs first |
 | The manual's recipe lost ranks | It did not repeat its agree | It and the examples do |
 
-**Tests.** crates/sim/tests/sim/outages.rs, tests/suite/recovery.rs and tests/suite/examples.rs.
+**Tests.** crates/sim/tests/sim/recovery/outages.rs, tests/suite/failures/shrink_and_agree.rs and tests/suite/interface/examples.rs.
 
 **The recipe's case** had its own copy of the old recipe, which no library could save within the promised 30 s. With the agree repeated, it lost no rank in 60 outages.
 

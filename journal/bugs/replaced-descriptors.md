@@ -10,7 +10,7 @@ A rank whose epoll set had been overwritten by `dup2` hung its job.
 **Fix.** The descriptors that are read, written or mapped after start-up are [checked](../../crates/os/src/descriptor.rs) against their inode before each use: the bells, the alarm, and the two files of shared memory.
 A lost bell is not rung, and lost memory fails the call. A rank that has lost its epoll set ends, as one that had lost a timer already did. Both now name the cause.
 
-**Test.** The third to sixth of [closed.rs](../../tests/suite/closed.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
+**Test.** The third to sixth of [closed_descriptors.rs](../../tests/suite/launch/closed_descriptors.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
 
 **Cost.** One `fstat` for each ring of a bell, each wake-up by a bell or the alarm, and each mapping. It was not measured.
 
@@ -30,7 +30,7 @@ By reading, nothing in the library clears the flag, and a kernel that refuses it
 A descriptor that fails the check is not closed either. A lost connection counts as broken, so it is dialled again and its messages arrive. A rank that has lost a timer or an epoll set ends, and says why.
 A poll that finds nothing is not checked, so one batch of events can be read from an epoll set of the program's before that end.
 
-**Test.** The last three of [closed.rs](../../tests/suite/closed.rs) fail without the fix. The first has the known issue's old program, with more checks.
+**Test.** The last three of [closed_descriptors.rs](../../tests/suite/launch/closed_descriptors.rs) fail without the fix. The first has the known issue's old program, with more checks.
 
 **Cost.** Four more system calls for each message between nodes: one to send it and three to receive it. An `fstat` of a socket takes 0.16 µs (measured), so that is about 0.6 µs.
 A ping-pong of 8 bytes between two emulated nodes could not resolve it on a busy machine: 8.1 to 9.2 µs before, and 5.5 to 9.3 µs after. Inside a node it stayed at 0.35 µs (measured, five runs each).
@@ -45,7 +45,7 @@ A copy of the descriptor has a number too. A private table of descriptors would 
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
 
 **The tests that this changed** were read by somebody else. Those of the transport only reach their sockets in another way, and are as strict.
-The known issue's test stages a narrower moment and still fails. Its earlier case is now an ordinary test in [closed.rs](../../tests/suite/closed.rs), which demands more.
+The known issue's test stages a narrower moment and still fails. Its earlier case is now an ordinary test in [closed_descriptors.rs](../../tests/suite/launch/closed_descriptors.rs), which demands more.
 
 ## What else was tried
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A commit refuses while one stands.
 
-**Test.** `a_failed_write_is_not_forgotten_with_the_rank_that_made_it` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_failed_write_is_not_forgotten_with_the_rank_that_made_it` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** The job ends at the next commit, and not at its end.

@@ -8,6 +8,6 @@ Found by [the audit](../../tests/audit/README.md), with seed 17013. 8e622f71 has
 
 **Fix.** [The gathering](../../crates/shoal/src/diagnose/profiler/gather.rs) first forgets that of its neighbours.
 
-**Test.** `nor_is_one_that_was_known_to_have_finalized` in [report.rs](../../tests/suite/report.rs). Its report lacked a rank without the fix. With it, the seed's job had a whole report in 17 runs of 17.
+**Test.** `nor_is_one_that_was_known_to_have_finalized` in [report.rs](../../tests/suite/diagnosis/report.rs). Its report lacked a rank without the fix. With it, the seed's job had a whole report in 17 runs of 17.
 
 **Cost.** None.

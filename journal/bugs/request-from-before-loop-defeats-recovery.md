@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** The loop refuses them as it starts.
 
-**Test.** `a_request_from_before_the_loop_is_refused` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_request_from_before_the_loop_is_refused` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** Such programs must make them inside.

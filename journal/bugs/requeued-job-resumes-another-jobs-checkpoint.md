@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A job's folder records `SLURM_JOB_ID`, and the script sets `own`, which takes only such a checkpoint.
 
-**Test.** `a_batch_job_that_starts_again_resumes_only_its_own_checkpoint` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_batch_job_that_starts_again_resumes_only_its_own_checkpoint` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Users must change their copies of the script.

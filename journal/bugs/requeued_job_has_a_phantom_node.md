@@ -8,4 +8,4 @@
 
 **Fix.** A job removes those as it writes its ticket.
 
-**Test.** `a_job_forgets_the_nodes_that_had_joined_an_earlier_one` in [joining.rs](../../tests/suite/joining.rs).
+**Test.** `a_job_forgets_the_nodes_that_had_joined_an_earlier_one` in [joining.rs](../../tests/suite/recovery/joining.rs).

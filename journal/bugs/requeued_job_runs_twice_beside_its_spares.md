@@ -9,6 +9,6 @@
 **Fix.** A job that joins leaves its id in the join directory. The restarted script cancels those jobs, and waits until Slurm says that they have ended.
 To end a run whose ticket is gone was rejected: a user may remove the directory while a joined rank still writes the result.
 
-**Test.** `a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it` in [slurm.rs](../../tests/suite/slurm.rs). Its script was seen to fail without the fix.
+**Test.** `a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it` in [slurm.rs](../../tests/suite/launch/slurm.rs). Its script was seen to fail without the fix.
 
 **Cost.** The joined nodes' work since the last checkpoint on disk is done again. Nodes that join without the batch script are not covered.

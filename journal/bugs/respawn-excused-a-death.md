@@ -10,6 +10,6 @@ Cases: `respawn_hides_death_in_finalize`, `launcher_overlooks_settings_of_genv`.
 
 **Fix.** Each process tells its launcher its number in the job, so all jobs use the list. The launcher reads `-genv` too.
 
-**Test.** `a_respawn_is_no_excuse_unless_the_job_recovers` in [exit_status.rs](../../tests/suite/exit_status.rs).
+**Test.** `a_respawn_is_no_excuse_unless_the_job_recovers` in [exit_status.rs](../../tests/suite/launch/exit_status.rs).
 
 **Cost.** One descriptor in each rank.

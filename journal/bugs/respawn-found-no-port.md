@@ -8,6 +8,6 @@ Case: `respawn_finds_no_port_in_documented_range`. Found by a model that wrote n
 
 **Fix.** With `--respawn`, the launcher and the manual ask for three ports for each process.
 
-**Test.** `a_range_of_ports_must_have_room_for_respawned_processes`, in `tests/suite/spares.rs`. It fails without the fix.
+**Test.** `a_range_of_ports_must_have_room_for_respawned_processes`, in `tests/suite/recovery/spares.rs`. It fails without the fix.
 
 **Cost.** A narrower range is refused at the launch.

@@ -8,6 +8,6 @@ Case: `respawn_waits_for_a_rank_that_exited`. Found by a model that wrote none o
 
 **Fix.** So does any exit with a failure between `MPI_Init` and `MPI_Finalize`.
 
-**Test.** `a_rank_that_exits_with_a_failure_is_respawned`, in `tests/suite/spares.rs`. It fails without the fix.
+**Test.** `a_rank_that_exits_with_a_failure_is_respawned`, in `tests/suite/recovery/spares.rs`. It fails without the fix.
 
 **Cost.** An error that comes at every try uses up the vacancies, as such a crash does.

@@ -8,6 +8,6 @@ Case: `respawn_is_refused_after_the_folder_is_renamed`. Found by a model that wr
 
 **Fix.** A newcomer also fits if its directory has the inode and time of birth that one of the first processes' had.
 
-**Test.** `a_process_is_respawned_in_a_folder_that_has_been_renamed`, in `tests/suite/spares.rs`. It fails without the fix.
+**Test.** `a_process_is_respawned_in_a_folder_that_has_been_renamed`, in `tests/suite/recovery/spares.rs`. It fails without the fix.
 
 **Cost.** Up to 10 bytes more for each program in a node's record.

@@ -14,6 +14,6 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** the process says so and goes on. A thread tries to write the file every second.
 
-**Test:** `a_respawned_process_that_cannot_leave_its_address_still_joins` in [spares.rs](../../tests/suite/spares.rs).
+**Test:** `a_respawned_process_that_cannot_leave_its_address_still_joins` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Last release:** has it too.

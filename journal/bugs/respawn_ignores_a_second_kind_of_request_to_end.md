@@ -8,4 +8,4 @@
 
 **Fix.** It compares with each that it has passed on.
 
-**Test.** `a_rank_that_dies_of_a_second_request_to_end_is_not_respawned` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_rank_that_dies_of_a_second_request_to_end_is_not_respawned` in [spares.rs](../../tests/suite/recovery/spares.rs).

@@ -8,6 +8,6 @@
 
 **Fix.** The other ranks tell theirs, which pass it on. Under `--respawn` a launcher kills such a rank, unless a `--fault` is yet to wake it.
 
-**Test.** `a_rank_that_was_left_out_and_stays_stopped_is_respawned` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_rank_that_was_left_out_and_stays_stopped_is_respawned` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** A rank that a debugger holds is killed too, unless timeouts are suspended. The launcher of a node that has joined hears only from its own ranks.

@@ -14,6 +14,6 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** if the wrapper exits with 0, the program's own status counts. Where the kernel does not tell that, it is 1.
 
-**Test:** `a_rank_that_crashes_behind_a_pipeline_is_respawned` in [spares.rs](../../tests/suite/spares.rs).
+**Test:** `a_rank_that_crashes_behind_a_pipeline_is_respawned` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Last release:** has it too.

@@ -8,7 +8,7 @@
 
 **Fix.** Python's arguments are parsed for its script, or for a module of `-m` in the working directory or `PYTHONPATH`. The text is read once, in `MPI_Init`.
 
-**Test.** `a_respawned_process_must_have_the_same_python_script_whatever_its_name` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_respawned_process_must_have_the_same_python_script_whatever_its_name` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** None.
 

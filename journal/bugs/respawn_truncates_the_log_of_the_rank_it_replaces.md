@@ -9,6 +9,6 @@
 **Fix.** The launcher notes which files a rank's output goes to, also by way of a filter. Before a respawn it copies those that were not open for appending.
 A new `PMI_RANK` would be worse: wrappers choose a rank's device, folder or input by it, so the new process could compute something else.
 
-**Test.** `a_respawn_keeps_the_log_that_its_wrapper_would_empty` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_respawn_keeps_the_log_that_its_wrapper_would_empty` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Limit.** A filter's file is found only if it is open by the end of start-up, and the kernel has `/proc/PID/task/PID/children`.

@@ -10,7 +10,7 @@ Found by a model that wrote none of the code.
 
 **Fix.** After the kill, the rank's other stopped processes get SIGCONT.
 
-**Test.** `a_rank_that_is_stopped_with_its_inner_wrapper_is_respawned` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
+**Test.** `a_rank_that_is_stopped_with_its_inner_wrapper_is_respawned` in [wrappers.rs](../../tests/suite/launch/wrappers.rs). It was seen to fail without the fix.
 
 **Cost.** None.
 

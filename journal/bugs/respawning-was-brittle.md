@@ -10,6 +10,6 @@ Cases: `failed_respawn_kills_the_job`, `handled_signal_turns_off_respawn`.
 
 **Fix.** A failed respawn is a warning. A rank is respawned unless it died of the request itself.
 
-**Test.** `a_respawn_that_cannot_start_leaves_the_job_to_its_spare` and `a_request_to_end_that_the_ranks_outlive_leaves_respawning_on` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_respawn_that_cannot_start_leaves_the_job_to_its_spare` and `a_request_to_end_that_the_ranks_outlive_leaves_respawning_on` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** If the job can have no other launcher, and only processes are left that it has not admitted, the launcher ends them.
 
-**Test.** `nor_does_the_launcher_wait_for_one_once_all_members_have_died` in [spares.rs](../../tests/suite/spares.rs) fails without the fix.
+**Test.** `nor_does_the_launcher_wait_for_one_once_all_members_have_died` in [spares.rs](../../tests/suite/recovery/spares.rs) fails without the fix.
 
 **Cost.** With `--join-dir` or `--machines` the wait remains, since other nodes may be alive behind an outage.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** A commit refuses a pass in which some rank has protected a window's memory, and some rank went from protecting to accessing with no collective. Holding such accesses back was rejected: it deadlocks a program that fills the window before it protects it.
 
-**Test.** `an_access_that_a_restore_could_overwrite_is_refused` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `an_access_that_a_restore_could_overwrite_is_refused` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** Such programs need a barrier, even if messages order them. One load of a flag in each access.

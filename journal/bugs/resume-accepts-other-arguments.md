@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** They are copied before `main`. A checkpoint of the first release may match either form.
 
-**Test.** `arguments_are_compared_as_they_were_before_the_program_parsed_them` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `arguments_are_compared_as_they_were_before_the_program_parsed_them` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None known.

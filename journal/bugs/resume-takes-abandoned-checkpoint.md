@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Before the program runs again, rank 0 makes and syncs a file that withdraws the checkpoint. Marking only after the next commit was rejected: with rare commits it would lose a whole interval.
 
-**Test.** `a_checkpoint_that_a_recovery_has_gone_back_beyond_is_never_resumed` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_checkpoint_that_a_recovery_has_gone_back_beyond_is_never_resumed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Such a recovery waits for the disk, and fails if that does while the checkpoint may be whole.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the operator's tools.
 
 **Fix.** Only the link is removed.
 
-**Test.** `a_job_that_resumes_through_a_link_leaves_the_archive_whole`, in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_job_that_resumes_through_a_link_leaves_the_archive_whole`, in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None.

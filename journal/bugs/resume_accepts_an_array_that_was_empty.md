@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** If that call gives it elements, it counts as an array that the checkpoint lacks, which only the same build may name.
 
-**Test.** `another_build_may_grow_an_array_that_was_saved_empty_but_not_restore_it` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `another_build_may_grow_an_array_that_was_saved_empty_but_not_restore_it` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Another build must first name such an array with a count of 0.
 

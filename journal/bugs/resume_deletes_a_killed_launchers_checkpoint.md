@@ -8,6 +8,6 @@
 
 **Fix.** A launcher that has passed on a request to end gives its ranks no receipt. So they do not sign out, and the folder is never renamed.
 
-**Test.** `a_job_that_was_asked_to_end_can_be_resumed_though_its_launcher_was_then_killed` in [checkpoints.rs](../../tests/suite/checkpoints.rs) fails without the fix.
+**Test.** `a_job_that_was_asked_to_end_can_be_resumed_though_its_launcher_was_then_killed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs) fails without the fix.
 
 **Cost.** A script's next program finds that checkpoint, as the next job would.

@@ -8,6 +8,6 @@
 
 **Fix.** It has only those that are still there as a job begins. So the job is refused, and names both folders.
 
-**Test.** `a_backup_that_is_put_beside_a_later_run_is_named_and_kept` in [checkpoints.rs](../../tests/suite/checkpoints.rs) fails without the fix.
+**Test.** `a_backup_that_is_put_beside_a_later_run_is_named_and_kept` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs) fails without the fix.
 
 **Cost.** A directory that is restored from a backup which never deletes is refused in the same way. Nothing tells that from a wish to go back.

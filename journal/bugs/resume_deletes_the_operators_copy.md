@@ -8,6 +8,6 @@
 
 **Fix.** A folder that has any name which Shoal does not make loses only its checkpoints.
 
-**Test.** `a_copy_beside_a_checkpoint_is_never_removed` in [checkpoints.rs](../../tests/suite/checkpoints.rs) fails without the fix.
+**Test.** `a_copy_beside_a_checkpoint_is_never_removed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs) fails without the fix.
 
 **Cost.** None. Such a folder's checkpoints are [handed to the launcher](job-fails-after-removing-its-checkpoint.md) one by one. At first they were removed at once, and an independent trial showed that a job which then failed lost them (`a_users_file_makes_no_failed_job_lose_its_checkpoint`).

@@ -11,6 +11,6 @@ A call that is still waiting 2 s after its generation has ended enters the new o
 
 Counting every recovery would be shorter, but would delay a valid program with no fault, whose call runs beside an agreement.
 
-**Test.** `a_call_that_others_skipped_matches_none_after_an_agreement`, in `crates/sim/tests/sim/generations.rs`.
+**Test.** `a_call_that_others_skipped_matches_none_after_an_agreement`, in `crates/sim/tests/sim/create/after_recovery.rs`.
 
 **Cost.** One more flag in an agreement's packets.

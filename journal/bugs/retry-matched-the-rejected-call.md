@@ -13,8 +13,8 @@ rejection is a second old, so that those who wait in another call can claim it. 
 
 The new test also showed that two reminders which crossed made each other look out of date, again and again. They no longer count among a group's frames.
 
-**Test.** `a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it` in `tests/suite/mismatches.rs` tries each invalid argument, and failed before the fix.
-`crates/sim/tests/sim/reminders.rs` has several culprits, two rejections in a row, and a next call of other members.
+**Test.** `a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it` in `tests/suite/collectives/mismatches.rs` tries each invalid argument, and failed before the fix.
+`crates/sim/tests/sim/create/invalid_arguments.rs` has several culprits, two rejections in a row, and a next call of other members.
 
 **Cost.** Only after an invalid argument: the next such call may start a second late. If the others never made the rejected call, their next one that fits it
 fails, and the rank that rejected waits for the one after. No rank can tell that from a retry. Protocol: a rejection is an empty letter, reminders and forecasts
@@ -22,7 +22,7 @@ travel as answers, and a muster's tag is made up differently.
 
 **Attacked.** Random series of six calls, with random rejections and delays, went wrong in 10 of 2,000 even with one label (simulated). A member that had given up left a letter, and its reminder was
 overwritten or looked out of date. Another group's success then settled the rejection, and the letter failed a later call and put all after it out of step. Now a reminder holds for as long as its letter is there,
-and none is sent for a letter that has come. The series are in `crates/sim/tests/sim/retries.rs`. Four kinds of them held in 6,000 runs each, and series of connections in 2,400.
+and none is sent for a letter that has come. The series are in `crates/sim/tests/sim/create/random_series.rs`. Four kinds of them held in 6,000 runs each, and series of connections in 2,400.
 
 Two kinds still failed there: those whose calls differ only in the argument that was invalid.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A program tells its task before it calls Slurm. The wrapper is no longer waited for once it has started another.
 
-**Test.** `nor_does_it_under_slurm` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
+**Test.** `nor_does_it_under_slurm` in [wrappers.rs](../../tests/suite/launch/wrappers.rs). It was seen to fail without the fix.
 
 **Cost.** One more line from each rank to its task. A wrapper that tries an MPI program before it saves files is killed 30 s after the job's end, as in the last release.

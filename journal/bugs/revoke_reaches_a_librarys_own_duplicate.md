@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to windows and r
 
 **Fix.** The key's delete function must also lie in mpi4py's module.
 
-**Test.** `revoking_spares_a_duplicate_that_another_library_keeps_as_mpi4py_does`, in `tests/suite/examples.rs`.
+**Test.** `revoking_spares_a_duplicate_that_another_library_keeps_as_mpi4py_does`, in `tests/suite/interface/examples.rs`.
 
 **Cost.** An mpi4py that is linked statically into the interpreter is not recognized, and needs `mpi4py.rc.fast_reduce = False`.

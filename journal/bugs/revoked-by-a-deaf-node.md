@@ -11,7 +11,7 @@ At first the oracle was made to excuse both. That was no fix, and is undone.
 **Fix.** A revocation is taken from any node, and is repeated to the neighbours that are not heard ([notices.rs](../../crates/engine/src/agent/error_broadcasts.rs)).
 It carries the first failure that its author knew of, which on a deaf node is that a healthy rank is silent. Whoever hears that rank blames the deaf one instead.
 
-**Test.** The seeds and the last three tests in `crates/sim/tests/sim/faults.rs`. All fail without the fix.
+**Test.** The seeds and the last three tests in `crates/sim/tests/sim/failures/soak.rs`. All fail without the fix.
 
 **Cost.** Protocol: one more kind of packet, and one more field in the view. While a revocation lives, each of a suspect's neighbours sends it one packet every 1 to 4 s, and a node sends at most 10 of those a second.
 

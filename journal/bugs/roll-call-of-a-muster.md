@@ -9,7 +9,7 @@ to every other: after 30 s, or when they left the parent.
 
 **Fix.** The roll call is a question of its own, which names the call (`compound/roll.rs`). Only a member that has rejected that call, or has left without making it, answers.
 
-**Test.** The first three of `crates/sim/tests/sim/roll_calls.rs` that are not ignored failed before the fix. Among 256 ranks, each used 254 channels, and now uses 3 (simulated).
+**Test.** The first three of `crates/sim/tests/sim/create/stalled_calls.rs` that are not ignored failed before the fix. Among 256 ranks, each used 254 channels, and now uses 3 (simulated).
 
 **Cost.** Protocol: a new topic and a new answer. At 512x64, a node in a stalled muster sends up to 410 control packets a second (simulated). A process remembers 256 kinds of muster.
 The rank at fault answers every asker itself.

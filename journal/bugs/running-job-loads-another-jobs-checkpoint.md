@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Each job has a folder of its own. A lock keeps the second from removing the first's.
 
-**Test.** `a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** Where locks do not reach across nodes, the first can still lose its copy on disk. It then gets an error.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** A call that returns a fault in a pass revokes first.
 
-**Test.** `a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

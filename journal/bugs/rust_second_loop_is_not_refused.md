@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** The check is in the crate.
 
-**Test.** `a_second_loop_in_rust_is_refused` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_second_loop_in_rust_is_refused` in [rollback.rs](../../tests/suite/recovery/rollback.rs).
 
 **Cost.** A Rust program with two loops, which the manual forbids, must join them.

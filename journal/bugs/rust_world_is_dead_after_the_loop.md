@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The loop's last communicator becomes the world, and the loop refuses any other than the job's.
 
-**Test.** `a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop` in [streams.rs](../../tests/suite/streams.rs). `the_loop_in_rust_takes_only_the_world` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop` in [streams.rs](../../tests/suite/recovery/streams.rs). `the_loop_in_rust_takes_only_the_world` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

@@ -8,6 +8,6 @@
 
 **Fix.** There each socket is [a file in a folder that only its user can enter](../../crates/os/src/private_socket.rs). Refusing to start would have stopped jobs that run right.
 
-**Test.** `in_a_sandbox_without_socket_filters_no_other_user_can_reach_a_local_socket` in [sites.rs](../../tests/suite/sites.rs) fails without the fix.
+**Test.** `in_a_sandbox_without_socket_filters_no_other_user_can_reach_a_local_socket` in [other_launchers.rs](../../tests/suite/launch/other_launchers.rs) fails without the fix.
 
 **Cost.** Such a sandbox needs a `/tmp` that a node's ranks share. A rank that does not finalize leaves its folder there.

@@ -16,8 +16,8 @@ If one has changed, the group is closed with `MPI_ERR_OTHER` and the rank's name
 - The blocking sends and collectives of every thread but the main one are sealed too.
 - After a failing exit, collectives go on if their copies fit their seals, unless the first call is `MPI_Finalize`.
 
-**Test.** [seals.rs](../../tests/suite/seals.rs) has eleven collectives, plain, in place, with gaps and between two sides, in three lengths and on four routes. `changed`, `scribbled` and `changed_beside_a_thread` fail without the fix,
-and `intact` holds that no legal write is blamed. The known issue's program is `has_a_local sum` in [exiting.rs](../../tests/suite/exiting.rs), whose two expected failures are now ordinary tests.
+**Test.** [buffer_guards.rs](../../tests/suite/messages/buffer_guards.rs) has eleven collectives, plain, in place, with gaps and between two sides, in three lengths and on four routes. `changed`, `scribbled` and `changed_beside_a_thread` fail without the fix,
+and `intact` holds that no legal write is blamed. The known issue's program is `has_a_local sum` in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs), whose two expected failures are now ordinary tests.
 By hand, `changed` and `intact` also passed with each of the 14 algorithms forced, on three layouts.
 
 **Cost.** Two more passes and a copy, for four ranks on four cores (measured on a busy machine, without link-time optimisation, best of 9 batches; two and four nodes are emulated):
@@ -60,7 +60,7 @@ The flat route is not chosen beyond 256 ranks. Where `streamed` seemed to have g
 Its peaks pass the budget with and without seals. They are mostly [slabs that arrive out of turn](slabs-out-of-turn.md). The trial on 513 nodes was not repeated.
 
 Nothing else failed, and no wrong success was found:
-- The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/sim/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.
+- The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/sim/collectives/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.
 - A random program with a model of each byte made calls of all kinds, with derived types, in place, persistent and between two sides, and with some ranks on a second thread. It ran with each algorithm forced, on four layouts.
 - With every blocking call sealed too, over 200 tests of the suite passed, Fortran's among them.
 - A program may still write to the padding of `MPI_DOUBLE_INT` and `MPI_SHORT_INT`.

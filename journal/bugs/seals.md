@@ -12,8 +12,8 @@ as its last partition is ready. So are the sends of a nonblocking neighbourhood 
 and fails that one receive, with `MPI_ERR_OTHER` and the sender's name, if the two differ. A short message that was held back is checked by its sender on a copy, and is offered like a long one if it has changed.
 A truncated receive is not checked, and has its error anyway. After an exit, sealed sends that have copies now always go on.
 
-**Test.** [seals.rs](../../tests/suite/seals.rs) has seven kinds of send, four lengths and four routes, with forbidden writes and with legal ones. `changed` and `flood` fail without the fix,
-as do `has_a_local` and `returns_meets_and_finishes` of [exiting.rs](../../tests/suite/exiting.rs).
+**Test.** [buffer_guards.rs](../../tests/suite/messages/buffer_guards.rs) has seven kinds of send, four lengths and four routes, with forbidden writes and with legal ones. `changed` and `flood` fail without the fix,
+as do `has_a_local` and `returns_meets_and_finishes` of [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs).
 
 **Cost.** One more pass over the data at each end, and at the sender it is made in the call, with the engine's lock. Two ranks that exchange messages by `MPI_Irecv`, `MPI_Isend` and `MPI_Waitall` took these times
 (measured on a busy machine, without link-time optimisation, best of 14 batches; the second pair of columns is two emulated nodes):

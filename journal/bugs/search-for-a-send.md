@@ -8,7 +8,7 @@ No case. A check of the promises found it.
 
 **Fix.** A request's slot notes the receiver and the number of its message. Each of the two now takes 0.4 s (measured).
 
-**Test.** `half_a_million_sends_can_be_cancelled` in [requests.rs](../../tests/suite/requests.rs) and `very_many_exchanges_fail_when_a_neighbour_finalizes` in `crates/sim/tests/sim/compounds.rs` run out of time without the fix.
+**Test.** `half_a_million_sends_can_be_cancelled` in [requests.rs](../../tests/suite/messages/requests.rs) and `very_many_exchanges_fail_when_a_neighbour_finalizes` in `crates/sim/tests/sim/collectives/compound_requests.rs` run out of time without the fix.
 
 **Cost.** 16 bytes for each request. Time not measured.
 
@@ -22,7 +22,7 @@ Each exchange also looked for its receives among all: at every beat once any pee
 **Fix.** With 10,000 requests pending, the next beat waits at least as long as the last one took. With fewer nothing changes, so a process that is starved of cores keeps its timers.
 An exchange finds its receives by their patterns and serial numbers.
 
-**Test.** `very_many_exchanges_fail_when_a_neighbour_finalizes` and the one after it in [requests.rs](../../tests/suite/requests.rs) run out of time without the fix.
+**Test.** `very_many_exchanges_fail_when_a_neighbour_finalizes` and the one after it in [requests.rs](../../tests/suite/messages/requests.rs) run out of time without the fix.
 
 **Cost.** Beats still take up to half the time of such a process, and come up to half as often.
 

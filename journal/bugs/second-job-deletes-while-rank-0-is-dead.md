@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the operator's tools.
 
 **Fix.** The last rank holds it too. A job that has lost both at once, or whose file system has no locks, still looks ended. The second job then removes the checkpoint only once it has a later one of its own.
 
-**Test.** `a_running_jobs_folder_is_held_by_another_rank_besides_rank_0`, in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_running_jobs_folder_is_held_by_another_rank_besides_rank_0`, in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** One more open file.

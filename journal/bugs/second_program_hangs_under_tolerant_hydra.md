@@ -8,6 +8,6 @@
 
 **Fix.** The first program marks the socket, and the second is refused at once. Without that option Hydra closes the socket at the first program's end, and so does Slurm's `pmi2`. There `MPI_Init` already failed at once, but said only "the launcher has gone". It now names this cause too.
 
-**Test.** `a_second_program_is_refused_at_once_under_hydra_and_slurm` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
+**Test.** `a_second_program_is_refused_at_once_under_hydra_and_slurm` in [wrappers.rs](../../tests/suite/launch/wrappers.rs). It was seen to fail without the fix.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** a later program of the same launch replaces the ticket.
 
-**Test:** `a_script_may_run_a_second_program_under_respawn_whose_ranks_are_not_respawned` in [spares.rs](../../tests/suite/spares.rs).
+**Test:** `a_script_may_run_a_second_program_under_respawn_whose_ranks_are_not_respawned` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Still open:** the later program's ranks are not respawned, and the launcher says so as it starts ([test](../../tests/known/second_program_is_not_respawned)). A launcher can run a script only from its start.
 In `for day in 1 2; do DAY=$day ./model; done`, the new process would bring the first day into the second. To skip the earlier programs is no better: `./prepare > grid && ./model` would empty `grid`.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The next commit fails if all ranks had the same value in a small array after a collective, and only the new ones kept it. Sending the partner a checksum was rejected: the crash can come first. A first value that changes and is not shared by all ranks is not found.
 
-**Test.** `ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

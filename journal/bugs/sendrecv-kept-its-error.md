@@ -10,7 +10,7 @@ If that rank was waiting to be told of the error, both hung. Also, a partitioned
 **Fix.** The send goes on from a copy, as those of a neighbourhood collective do, so a live destination still gets its message. The partitioned send has the usual text of a departure.
 
 **Test.** `a_pair_whose_receive_has_failed_does_not_wait_for_its_send_which_still_arrives`, which hung, and
-`a_partitioned_send_to_a_rank_that_has_left_names_its_node`, in `crates/sim/tests/sim/compounds.rs`.
+`a_partitioned_send_to_a_rank_that_has_left_names_its_node`, in `crates/sim/tests/sim/collectives/compound_requests.rs`.
 
 **Cost.** One copy of the message, after an error. Not measured.
 
@@ -35,7 +35,7 @@ a flush or detach of a buffer has no error to report.
 **Fix.** A process keeps at most 16 copies beyond the 4 MiB. Then the call waits until its message or one of those is received. The same program peaks at 95 MB (measured).
 The bound counts messages, since one in bytes would make the second error of a program with long messages wait.
 
-**Test.** `pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none` in `crates/sim/tests/sim/compounds.rs`, which fails without the fix.
+**Test.** `pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none` in `crates/sim/tests/sim/collectives/compound_requests.rs`, which fails without the fix.
 
 **Cost.** At the bound the next error waits for the destination, for good if that never receives. No way avoids every cost: a copy needs memory, dropping the send leaves a gap
 in the messages of two live ranks, and closing the communicator fails a destination that is only slow.

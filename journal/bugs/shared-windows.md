@@ -15,7 +15,7 @@ Cases: `left_out_rank_overwrites_shared_window`, `window_lock_starves_the_writer
 2. A lock shows the ticket of its oldest waiter, to which others give way in spells that double (`raw/window/locks.rs`). Giving way for
    good would deadlock two readers of which one waits for the other to get its lock, and those have always worked.
 
-**Test.** In `tests/suite/windows.rs`: `nobody_gets_a_lock_or_a_sync_once_a_member_has_been_left_out`, and the two about starving. All
+**Test.** In `tests/suite/files_and_windows/shared_windows.rs`: `nobody_gets_a_lock_or_a_sync_once_a_member_has_been_left_out`, and the two about starving. All
 failed before the fix. The first replaces a test that expected the survivors' locks to succeed.
 
 **Cost.** A window cannot be used once a member has died, even for locks that the dead rank never held. A sync now makes a pass of the

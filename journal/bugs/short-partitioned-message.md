@@ -6,7 +6,7 @@
 
 **Fix.** It returns `MPI_ERR_COUNT` for a partition that the message does not fill. The request completes as before, with the true count in its status.
 
-**Test.** `a_partition_that_the_message_does_not_fill_never_arrives` in [requests.rs](../../tests/suite/requests.rs). It failed before the fix.
+**Test.** `a_partition_that_the_message_does_not_fill_never_arrives` in [requests.rs](../../tests/suite/messages/requests.rs). It failed before the fix.
 
 **Cost.** None to a valid program.
 

@@ -9,6 +9,6 @@ The others had been paused, so their shrinks were still queued, and went ahead o
 
 **Fix.** When an agreement fails for all, so do the calls behind it, as they do when it times out. A shrink that a program made in place of a repeat stands.
 
-**Test.** `overlapping_votes_under_faults_end_in_no_mismatch`, in `crates/sim/tests/sim/faults.rs`.
+**Test.** `overlapping_votes_under_faults_end_in_no_mismatch`, in `crates/sim/tests/sim/failures/soak.rs`.
 
 **Cost.** None is known.

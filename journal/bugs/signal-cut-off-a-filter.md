@@ -11,4 +11,4 @@ Cases: `signal_cuts_off_a_filter_with_status_0`.
 **Fix.** The job fails if one dies of a signal to the job that came after a rank's end, or while that process was reading a pipe.
 Not every such death counts, since scripts kill their own helpers, and `sleep 100 & wait` is how they wait for a signal.
 
-**Test.** `so_does_a_filter_that_a_signal_to_the_job_cuts_off` in [leftovers.rs](../../crates/cli/tests/launcher/leftovers.rs), and `a_signal_that_cuts_off_a_filter_fails_the_job` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `so_does_a_filter_that_a_signal_to_the_job_cuts_off` in [leftovers.rs](../../crates/cli/tests/launcher/leftovers.rs), and `a_signal_that_cuts_off_a_filter_fails_the_job` in [slurm.rs](../../tests/suite/launch/slurm.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the launchers. Case: `sigp
 
 **Fix.** They show the default, and a program that puts the default back puts back the handler.
 
-**Test.** `a_finalized_program_sees_the_default_for_sigpipe_and_can_put_it_back` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `a_finalized_program_sees_the_default_for_sigpipe_and_can_put_it_back` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).
 
 **Cost.** None known. As with SIGTERM, a program that loads the library by `dlopen` still sees the handler.

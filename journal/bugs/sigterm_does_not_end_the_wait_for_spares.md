@@ -8,6 +8,6 @@
 
 **Fix.** SIGTERM and SIGINT call it off at once if a crash awaits recovery, unless respawning has so far replaced every rank.
 
-**Test.** `sigterm_ends_the_wait_for_new_spares_though_the_ranks_handle_it` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `sigterm_ends_the_wait_for_new_spares_though_the_ranks_handle_it` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** A job that gets either signal during a recovery no longer waits for a node to join.

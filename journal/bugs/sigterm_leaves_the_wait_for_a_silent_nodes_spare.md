@@ -12,7 +12,7 @@ No step runs, so nobody sees the flag, and the wait goes on. If the rank has cra
 **Fix.** Ranks tell their launcher of every process that the job has lost, and SIGINT or SIGTERM ends the wait for any that is not yet replaced. So does one that came in the 10 s before a rank was left out, since no step ran then either.
 Under `--respawn` the wait ends 30 s after the signal, since a new process would let the ranks act on it. Once the job has recovered, it may wait again.
 
-**Tests.** The five whose names begin with `sigterm_ends_the_wait` in [spares.rs](../../tests/suite/spares.rs). The four new ones were seen to fail without the fix.
+**Tests.** The five whose names begin with `sigterm_ends_the_wait` in [spares.rs](../../tests/suite/recovery/spares.rs). The four new ones were seen to fail without the fix.
 
 **Cost.** One more line from each rank to its launcher at a recovery. A job that outlives SIGTERM, and has a rank fall silent within about 2 s, does not wait for a new spare for that rank.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** It takes the lock. The fault test `lost_lock_holder` used this very bug to learn that the victim was inside its write, and now calls `stat` for that.
 
-**Test.** `the_size_never_shows_part_of_an_atomic_write` in tests/suite/file_losses.rs.
+**Test.** `the_size_never_shows_part_of_an_atomic_write` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** The call waits for a writer.

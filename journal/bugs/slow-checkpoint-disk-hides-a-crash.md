@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** The ranks meet every 100 ms while they wait.
 
-**Test.** `a_wait_for_a_stalled_disk_hears_of_a_crash` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_wait_for_a_stalled_disk_hears_of_a_crash` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None known.

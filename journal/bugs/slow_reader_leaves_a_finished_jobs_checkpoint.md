@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** It does neither.
 
-**Test.** `a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** The receipt does not cover a last line that has no end.

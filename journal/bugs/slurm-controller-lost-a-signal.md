@@ -10,4 +10,4 @@ Cases: `signal_is_lost_while_slurms_controller_restarts`.
 
 **Fix.** A thread delivers the signals in order, and repeats one for as long as the controller does not answer.
 
-**Test.** `a_signal_waits_for_slurms_controller` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `a_signal_waits_for_slurms_controller` in [slurm.rs](../../tests/suite/launch/slurm.rs).

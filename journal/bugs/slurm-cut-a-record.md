@@ -13,6 +13,6 @@ Cases: `slurm_cuts_a_record_and_fails_a_healthy_job`, `mpiexec_in_slurm_puts_err
 **Fix.** The task sends all of its rank's output as records, and `srun --label` says whose each piece is. So the launcher can put them together however they were cut.
 It prints through the same console as `shoal run`. A connection from each task was rejected, since sites open only `SrunPortRange` on their login nodes.
 
-**Tests.** `no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors` and `a_slow_reader_of_both_streams_gets_whole_lines` in [slurm.rs](../../tests/suite/slurm.rs).
+**Tests.** `no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors` and `a_slow_reader_of_both_streams_gets_whole_lines` in [slurm.rs](../../tests/suite/launch/slurm.rs).
 
 **Cost.** Slurm carries a third more bytes of output. A task waits up to 15 s for what its rank has left running with one of its streams open, and then fails the job, as `shoal run` does.

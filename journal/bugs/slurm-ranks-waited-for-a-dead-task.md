@@ -8,4 +8,4 @@
 
 **Fix.** A rank tells it when it begins start-up. It ends the job if a task has ended without joining that program. To end the job at any early failure would stop tasks that never use MPI.
 
-**Test.** `under_slurm_a_task_that_ends_before_start_up_does_not_keep_the_others_waiting` in [exit_status.rs](../../tests/suite/exit_status.rs) fails without the fix.
+**Test.** `under_slurm_a_task_that_ends_before_start_up_does_not_keep_the_others_waiting` in [exit_status.rs](../../tests/suite/launch/exit_status.rs) fails without the fix.

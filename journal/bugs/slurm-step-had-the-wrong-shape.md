@@ -10,4 +10,4 @@ Cases: `mpiexec_in_slurm_starts_too_few_ranks_with_cpus_per_task`, `ppn_in_slurm
 
 **Fix.** `srun` chooses, and the tasks tell the launcher. An oversubscribed job gets no plane, so `-ppn` is only a maximum there.
 
-**Test.** `mpiexec_starts_as_many_ranks_as_srun_would` and `nor_does_it_exceed_that_on_oversubscribed_nodes` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `mpiexec_starts_as_many_ranks_as_srun_would` and `nor_does_it_exceed_that_on_oversubscribed_nodes` in [slurm.rs](../../tests/suite/launch/slurm.rs).

@@ -11,6 +11,6 @@ Cases: `failed_job_in_slurm_waits_for_a_frozen_rank`, `sigterm_hangs_mpiexec_in_
 **Fix.** Each task says every 5 s that its rank runs. One that has been silent for 30 s, has not finalized and has missed another's end is killed, once only such tasks are left.
 A request to end is followed by SIGCONT, and a reader that then takes nothing for 10 s is given up.
 
-**Test.** `a_stopped_rank_is_killed_when_the_others_have_given_up` and `sigterm_wakes_a_stopped_rank` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `a_stopped_rank_is_killed_when_the_others_have_given_up` and `sigterm_wakes_a_stopped_rank` in [slurm.rs](../../tests/suite/launch/slurm.rs).
 
 **Cost.** A line of a few bytes from each task every 5 s.

@@ -10,4 +10,4 @@ Cases: `slurm_suspend_stops_mpiexec_for_good`.
 
 **Fix.** Both launchers stop only if no SIGCONT has come since.
 
-**Test.** `mpiexec_does_not_stop_for_a_suspension_that_is_over` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `mpiexec_does_not_stop_for_a_suspension_that_is_over` in [slurm.rs](../../tests/suite/launch/slurm.rs).

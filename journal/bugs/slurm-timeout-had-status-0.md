@@ -10,4 +10,4 @@ Cases: `timeout_in_slurm_gives_status_0`.
 
 **Fix.** The launcher keeps the time itself, and gives 110.
 
-**Test.** `a_job_that_ends_well_at_its_timeout_has_not_succeeded` in [slurm.rs](../../tests/suite/slurm.rs).
+**Test.** `a_job_that_ends_well_at_its_timeout_has_not_succeeded` in [slurm.rs](../../tests/suite/launch/slurm.rs).

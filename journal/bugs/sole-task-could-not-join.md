@@ -10,4 +10,4 @@ Cases: `sole_task_under_pmix_cannot_join`.
 
 **Fix.** It does if it has a join directory. A program's libraries are noted before the launcher's PMIx is loaded, or it would seem another program.
 
-**Test.** `a_launchers_only_task_can_be_open_to_newcomers` in [pmix.rs](../../tests/suite/pmix.rs).
+**Test.** `a_launchers_only_task_can_be_open_to_newcomers` in [pmix.rs](../../tests/suite/launch/pmix.rs).

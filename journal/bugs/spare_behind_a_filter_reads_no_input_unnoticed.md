@@ -8,7 +8,7 @@
 
 **Fix.** `shoal run` passes [its stand-in](spare_for_rank_0_reads_empty_input.md) on a second descriptor too, and rank 0 says whether its wrapper may have had the job's input. So any read shows, also by a wrapper that adds defaults to the input or copies it to a file.
 
-**Test.** `a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs` in [spares.rs](../../tests/suite/spares.rs). It was seen to fail without the fix.
+**Test.** `a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs` in [spares.rs](../../tests/suite/recovery/spares.rs). It was seen to fail without the fix.
 
 **Cost.** A wrapper that reads the job's input and drops it, as `ssh` does, cannot be told from a filter. Its job now fails if rank 0 is replaced, unless it is launched with `< /dev/null`. A spare has two more descriptors, and the ticket one more byte.
 

@@ -11,7 +11,7 @@
 That left other launchers and recovery by hand unchecked, and under Hydra the spare's read never returned. Now rank 0 says in start-up whether it may have an input, and the library gives the file to any spare that has none of its own. `MPI_Finalize` looks too.
 Another such model, testing spares, found that `fclose(stdin)` hid the read. So the library keeps a descriptor of its own.
 
-**Tests.** `nor_may_it_under_other_launchers` and `a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs` in [spares.rs](../../tests/suite/spares.rs).
+**Tests.** `nor_may_it_under_other_launchers` and `a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost.** Such a job fails and does not recover, even if a checkpoint would have restored the parameters. A pipe that is still open at the end of start-up counts as an input. A process that is respawned in rank 0's place no longer gets the rest of it.
 

@@ -8,4 +8,4 @@
 
 **Fix.** [Rank 0 now says so](spare_for_rank_0_reads_empty_input.md), in start-up and in the ticket.
 
-**Test.** `a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none` in [spares.rs](../../tests/suite/recovery/spares.rs).

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It is the job's id, which every process has.
 
-**Test.** `spares_alone_go_on_from_the_disk` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `spares_alone_go_on_from_the_disk` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** None known.

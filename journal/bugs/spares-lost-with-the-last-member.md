@@ -9,7 +9,7 @@ Case: `spare_lost_with_the_last_member`, which seed 19007 of the audit met now a
 **Fix.** A rebuild [returns](../../crates/engine/src/fault/spares.rs) once each of its spares has joined, has failed or is silent, or after 7.2 s. One spare would not do, since it may
 share the member's node. A spare that is silent for that long is lost to the group's first collective in any case.
 
-**Test.** [welcomes.rs](../../crates/sim/tests/sim/welcomes.rs).
+**Test.** [rebuilt_groups.rs](../../crates/sim/tests/sim/recovery/rebuilt_groups.rs).
 
 **Cost.** A rebuild that takes spares now includes the wait for them, which its group's first collective used to have. No packet changes.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It is ignored if it names no socket, PMIx is offered, and no launcher between the daemon and the process has set it.
 
-**Test.** `a_step_with_pmix_ignores_the_pmi_of_the_step_that_started_it` in [nesting.rs](../../tests/suite/nesting.rs) fails without the fix.
+**Test.** `a_step_with_pmix_ignores_the_pmi_of_the_step_that_started_it` in [nested_launches.rs](../../tests/suite/launch/nested_launches.rs) fails without the fix.

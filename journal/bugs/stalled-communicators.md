@@ -10,7 +10,7 @@ since one node asks another about some 25 a second.
 **Fix.** A process that has more than 16 also asks about each collective by the channels, of its neighbours in a binary tree of the ranks.
 A channel loses nothing, so it asks once. A member that is late keeps the question and passes it on, and answers it at the moment that it frees the communicator.
 
-**Test.** crates/sim/tests/sim/many_stalls.rs: 400 healthy barriers beside 100 whose member frees early, frees late or makes another call.
+**Test.** crates/sim/tests/sim/failures/many_stalls.rs: 400 healthy barriers beside 100 whose member frees early, frees late or makes another call.
 
 **Cost.** One more answer on the channel. Such a process sends up to three short frames for each stalled collective, and again after a minute and at the deadline.
 They may open connections that the collective would not. The case now takes 0.6 s (measured).

@@ -8,6 +8,6 @@ Found by the suite, once, on a crowded machine.
 
 **Fix.** Both are emptied as start-up ends. In 80 runs rank 0 then held 247 to 708 KiB.
 
-**Test.** `rank_0_keeps_no_buffers_from_measuring_the_links`, in [surroundings.rs](../../tests/suite/surroundings.rs).
+**Test.** `rank_0_keeps_no_buffers_from_measuring_the_links`, in [containers_and_limits.rs](../../tests/suite/launch/containers_and_limits.rs).
 
 **Cost.** None was measured.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `static_pro
 
 **Fix.** A reference to the plain name is added to the assembly by [the plug-in](../fortran-buffers.md#the-plug-in). With `-flto` the linker reads that too late, so name the object file.
 
-**Test.** `so_does_one_in_a_static_library` in [fortran.rs](../../tests/suite/fortran.rs).
+**Test.** `so_does_one_in_a_static_library` in [fortran.rs](../../tests/suite/interface/fortran.rs).

@@ -8,4 +8,4 @@ Case: `status_denies_a_job_of_last_release`. Found by a model that wrote none of
 
 **Fix.** Only an empty one is. Of any other, the tool says that the job runs another build.
 
-**Test.** `a_job_whose_files_cannot_be_read_is_said_to_be_another_builds`, in `tests/suite/debugging.rs`. It fails without the fix.
+**Test.** `a_job_whose_files_cannot_be_read_is_said_to_be_another_builds`, in `tests/suite/diagnosis/debugging.rs`. It fails without the fix.

@@ -8,4 +8,4 @@ Case: `status_misjudges_a_wildcard_deadlock`. Found by a model that wrote none o
 
 **Fix.** The tool asks the rank who might yet send.
 
-**Test.** `a_wildcard_waits_only_for_the_members_of_its_communicator`, in `tests/suite/debugging.rs`. It fails without the fix.
+**Test.** `a_wildcard_waits_only_for_the_members_of_its_communicator`, in `tests/suite/diagnosis/debugging.rs`. It fails without the fix.

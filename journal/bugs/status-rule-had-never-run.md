@@ -9,4 +9,4 @@ The result is appended, so that two sides which both went on would show. Under `
 Its times showed two waits: [for a frozen node](frozen-node-held-its-launcher.md) and [for a dead job](respawns-waited-for-a-dead-job.md).
 They also showed that the first cut stopped only UDP, since connections on loopback all come from one address. The model now binds them, and a cut before `MPI_Finalize` must fail the job.
 
-**Not covered.** A cut parts the ranks and the launchers of `--machines`, but not the daemons of Slurm, Hydra or Open MPI. [slurm.rs](../../tests/suite/slurm.rs) loses Slurm's own.
+**Not covered.** A cut parts the ranks and the launchers of `--machines`, but not the daemons of Slurm, Hydra or Open MPI. [slurm.rs](../../tests/suite/launch/slurm.rs) loses Slurm's own.

@@ -8,6 +8,6 @@ Case: `status_shows_a_deadlock_that_is_none`. Found by a model that wrote none o
 
 **Fix.** A rank that waits while it has a collective and anything else pending is no suspect.
 
-**Test.** `a_wait_that_a_computing_rank_could_end_is_no_deadlock`, in `tests/suite/debugging.rs`. It fails without the fix.
+**Test.** `a_wait_that_a_computing_rank_could_end_is_no_deadlock`, in `tests/suite/diagnosis/debugging.rs`. It fails without the fix.
 
 **Cost.** A true cycle through such a rank is not shown.

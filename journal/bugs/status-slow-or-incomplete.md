@@ -15,7 +15,7 @@ No case. The audit's `status_names_the_culprit` failed in 4 of its 1,499 seeds. 
 | Seed 2057, in which a silent node and the look itself take 3.2 s | 9.8 s | 3.6 s |
 | Seed 2137 | 3.2 s | 1.3 s |
 
-**Test.** `given_a_pid_it_does_not_search_the_whole_machine` in [status.rs](../../tests/suite/status.rs) fails without the fix.
+**Test.** `given_a_pid_it_does_not_search_the_whole_machine` in [status.rs](../../tests/suite/diagnosis/status.rs) fails without the fix.
 
 **Cost.** None. Without a PID one search remains, since nothing else lists a user's jobs.
 

@@ -14,6 +14,6 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** the agent reports such a process as left out, which ranks with the dead.
 
-**Test:** `a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped` in [debugging.rs](../../tests/suite/debugging.rs).
+**Test:** `a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped` in [debugging.rs](../../tests/suite/diagnosis/debugging.rs).
 
 **Last release:** has it too.

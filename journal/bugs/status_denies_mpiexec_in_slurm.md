@@ -8,6 +8,6 @@
 
 **Fix.** The tasks have their launcher's host and id in a variable.
 
-**Test.** `status_finds_a_job_by_the_id_of_its_mpiexec` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `status_finds_a_job_by_the_id_of_its_mpiexec` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** The last resort of the search also reads each process's environment.

@@ -14,6 +14,6 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** a node that has joined takes no part in the pings if an earlier one has its name.
 
-**Test:** `a_respawned_process_is_not_timed_beside_its_host` in [debugging.rs](../../tests/suite/debugging.rs). The links of newcomers cannot be emulated, so it does not slow one. [A trial](../../tests/trials/status_misses_a_slow_link_after_a_respawn/run) does, on the kernel's network.
+**Test:** `a_respawned_process_is_not_timed_beside_its_host` in [debugging.rs](../../tests/suite/diagnosis/debugging.rs). The links of newcomers cannot be emulated, so it does not slow one. [A trial](../../tests/trials/status_misses_a_slow_link_after_a_respawn/run) does, on the kernel's network.
 
 **Last release:** has it too.

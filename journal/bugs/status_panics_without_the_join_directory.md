@@ -8,4 +8,4 @@
 
 **Fix.** They ask the job which nodes work. If one is unknown, `shoal status` warns and goes on, and the suspension is refused.
 
-**Test.** `the_tools_say_so_if_the_file_of_a_node_that_has_joined_is_missing` in [debugging.rs](../../tests/suite/debugging.rs).
+**Test.** `the_tools_say_so_if_the_file_of_a_node_that_has_joined_is_missing` in [debugging.rs](../../tests/suite/diagnosis/debugging.rs).

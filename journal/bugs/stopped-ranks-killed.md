@@ -17,7 +17,7 @@ any earlier end will do: there the launcher is the only failure detector. A rank
 
 A keeper learns from the kernel which process sends `init` on a rank's PMI socket. So the same rule holds for a program under a wrapper, whose stop no `wait` reports.
 
-**Test.** The roster's unit tests, and in [launcher.rs](../../tests/suite/launcher.rs) `a_job_that_has_recovered_outlives_a_pause_of_all_its_ranks`, the same on
+**Test.** The roster's unit tests, and in [shoal_run.rs](../../tests/suite/launch/shoal_run.rs) `a_job_that_has_recovered_outlives_a_pause_of_all_its_ranks`, the same on
 two machines, a pause after `MPI_Finalize`, and a stopped rank under a wrapper.
 
 **Cost.** A rank that stays stopped after it has finalized, or that stops after the last other rank has ended, is waited for until somebody wakes or kills it.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** A put is fetched into a stage, and summed as it leaves that. The branch is gone.
 
-**Test.** `a_store_beside_a_long_put_does_not_fail_the_window`, in `tests/suite/window_completion.rs`.
+**Test.** `a_store_beside_a_long_put_does_not_fail_the_window`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** One more copy, within the cache, for such puts, and for guarded data on processors without the fused kernel.

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, testing [the fix for loops that po
 
 **Fix.** In an epoch that would fail the window, the rank [compares its part](../../crates/shoal/src/raw/window/own_stores.rs) at the lock and at the unlock. A change counts as a put does.
 
-**Test.** `so_it_does_if_the_others_lock_their_own_parts_to_store_there` and the next, in `tests/suite/window_completion.rs`. Their jobs fail without the fix.
+**Test.** `so_it_does_if_the_others_lock_their_own_parts_to_store_there` and the next, in `tests/suite/files_and_windows/one_sided_completion.rs`. Their jobs fail without the fix.
 
 **Cost.** Two checksums of the part for each epoch, only where the window used to fail. Such a loop still fails after about 68 s, as one of puts does.
 A loop that changes its part and polls a flag in the very same epoch now has its error that late too. It makes the same calls and leaves the same bytes, and at 8e622f71 it hung.

@@ -1,6 +1,6 @@
 # A test of strided buffers failed now and then
 
-**How it showed.** CI refused d595809 for `a_strided_buffer_is_not_packed_into_a_second_one`, in [datatypes.rs](../../tests/suite/datatypes.rs). The test makes seven calls of 48 MiB twice with plain arrays and then with strided ones,
+**How it showed.** CI refused d595809 for `a_strided_buffer_is_not_packed_into_a_second_one`, in [datatypes.rs](../../tests/suite/messages/datatypes.rs). The test makes seven calls of 48 MiB twice with plain arrays and then with strided ones,
 and the last round may raise no rank's peak of memory by 6 MiB. CI kept no more of its output. On a busy machine its job on two emulated nodes failed in 5 runs of 150, by 6.1 to 8.0 MiB (measured).
 
 **Cause.** The strides had no part in it. With plain arrays in all three rounds, it failed in 4 runs of 150.

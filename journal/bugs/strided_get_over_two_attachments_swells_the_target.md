@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** It selects all the runs of one attachment together.
 
-**Test.** `a_strided_get_over_two_attachments_takes_no_memory_for_each_run`, in `tests/suite/window_completion.rs`.
+**Test.** `a_strided_get_over_two_attachments_takes_no_memory_for_each_run`, in `tests/suite/files_and_windows/one_sided_completion.rs`.

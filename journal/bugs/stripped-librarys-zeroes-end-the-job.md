@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `stripped_l
 
 **Fix.** Only a library that calls MPI is suspected, as in that release. The header of every release has a pointer, which never passes for data. A draft dropped the whole check, and with it an assertion; both are kept.
 
-**Test.** `no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi` in [fortran.rs](../../tests/suite/fortran.rs). It demanded the refusal of the library's own zero, and now demands the sum.
+**Test.** `no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi` in [fortran.rs](../../tests/suite/interface/fortran.rs). It demanded the refusal of the library's own zero, and now demands the sum.

@@ -9,7 +9,7 @@ Cases: none. It was a known issue, left by [the fix for faults in a row](faults-
 **Fix.** A process that waits or is waited for reports the nodes to which its frames have been stuck for a second, and its node lists those links too. The others count on from there
 if the node or the process goes quiet. They allow 8.8 s, which is the same 1.3 s beyond the link's own timeout as for probes. A link that is known to be full is not listed.
 
-**Test.** The three tests of damage in crates/sim/tests/sim/in_a_row.rs and their control, and `a_channel_says_how_long_it_has_been_stuck_until_it_moves_again` in the transport's alarms.rs.
+**Test.** The three tests of damage in crates/sim/tests/sim/links/faults_in_a_row.rs and their control, and `a_channel_says_how_long_it_has_been_stuck_until_it_moves_again` in the transport's alarms.rs.
 Among five real processes, one link dropped packets of over 1,300 bytes, and its ends were cut off 2.5 to 7 s later. The last error came after 9.0 to 9.3 s, where it was 9.5 to 14.2 (measured, one run for each of five delays).
 Where the sender was late, so that only a sounding crossed the link, it came after 9.0 to 9.9 s (simulated) and 9.4 to 10.2 s (measured, six runs). That last is a known issue.
 A shorter allowance would mend it, but would turn shorter stalls and pauses into errors.

@@ -8,4 +8,4 @@ Case: `suspension_leaves_deadlines_in_force`. Found by a model that wrote none o
 
 **Fix.** Each tick of the engine does. The resilient loop's waits for spares, links and the disk ask the engine.
 
-**Test.** `a_deadline_applies_only_once_a_suspension_has_ended`, in `tests/suite/debugging.rs`. It fails without the fix. The loop's waits have no test.
+**Test.** `a_deadline_applies_only_once_a_suspension_has_ended`, in `tests/suite/diagnosis/debugging.rs`. It fails without the fix. The loop's waits have no test.

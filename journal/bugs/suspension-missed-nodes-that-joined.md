@@ -8,4 +8,4 @@ Case: `suspension_misses_nodes_that_joined`. Found by a model that wrote none of
 
 **Fix.** It reads the join directory. No node is admitted during a suspension, so a newcomer now waits for its end, whatever its own deadline.
 
-**Test.** `a_suspension_reaches_nodes_that_have_joined`, in `tests/suite/debugging.rs`. It was run only with the fix. The newcomer's wait has no test.
+**Test.** `a_suspension_reaches_nodes_that_have_joined`, in `tests/suite/diagnosis/debugging.rs`. It was run only with the fix. The newcomer's wait has no test.

@@ -23,7 +23,7 @@ The model's channels lack [what real ones know of full links](../../docs/design/
 
 **What is left to try.** A node whose queue overflows could say so in its status, and the others would then probe it more slowly. A link to it that is really broken would be found late.
 
-**Test.** `transposes_finish_beside_a_slow_node`, in `crates/sim/tests/sim/weather.rs`, is expected to fail.
+**Test.** `transposes_finish_beside_a_slow_node`, in `crates/sim/tests/sim/links/poor_networks.rs`, is expected to fail.
 
 **Attacked.** The node now [says that it is swamped](soundings-filled-slow-links.md), and is then sounded no more. But 91 soundings have left before that news has spread. Its queue overflows half as often, and the test still fails,
 now because four of the model's channels with data are starved. When the others knew from the start, it passed with five seeds of five.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing files.
 
 **Fix.** `is_dirty` is deleted. Every rank syncs a writable file each time, and rank 0 syncs its name once for each handle, in the folder that holds it by then.
 
-**Test.** `a_sync_covers_data_and_a_name_that_others_have_left_unsynced` in tests/suite/file_losses.rs.
+**Test.** `a_sync_covers_data_and_a_name_that_others_have_left_unsynced` in tests/suite/files_and_windows/file_losses.rs.
 
 **Cost.** An `fsync` on each rank for each sync and close, where only writers made one.

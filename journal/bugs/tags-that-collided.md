@@ -10,7 +10,7 @@ Case: `partitioned_tags_that_differ_collide`.
 **Fix.** Inside the library a tag has 64 bits, for which a frame's header always had room. Nothing is folded, and the check for a
 collision is gone. `MPI_TAG_UB` and the Rust API are as they were.
 
-**Test.** `partitioned_messages_match_by_all_the_bits_of_their_tags` in `crates/sim/tests/sim/matching.rs`, which failed before the fix.
+**Test.** `partitioned_messages_match_by_all_the_bits_of_their_tags` in `crates/sim/tests/sim/messages/matching.rs`, which failed before the fix.
 
 **Cost.** The library's own tags have other values on the wire. A posted receive takes 8 bytes more. Speed was not measured.
 

@@ -8,7 +8,7 @@ A lead of a model that wrote none of the code, reproduced by the author of the f
 
 **Fix.** Shoal's launchers keep the checkpoint if they had passed on a request to end.
 
-**Test.** `a_job_that_finalizes_when_asked_to_end_can_be_resumed` in [checkpoints.rs](../../tests/suite/checkpoints.rs), seen to fail without the fix.
+**Test.** `a_job_that_finalizes_when_asked_to_end_can_be_resumed` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs), seen to fail without the fix.
 
 **Cost.** A model that finishes in spite of the request leaves its checkpoint, and the next job needs it removed.
 One that stops short for its own reason, or under another launcher, still looks finished. [The manual](../../docs/recovery.md#checkpoints) says so.

@@ -8,4 +8,4 @@
 
 **Fix.** Ranks tell it at once. After a request to end, such a crash gives the status only if nothing else does.
 
-**Test.** `a_terminated_job_does_not_get_the_status_of_a_crash_that_it_had_recovered_from` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_terminated_job_does_not_get_the_status_of_a_crash_that_it_had_recovered_from` in [spares.rs](../../tests/suite/recovery/spares.rs).

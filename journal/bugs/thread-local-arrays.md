@@ -7,7 +7,7 @@ So did each rank that took over its node's agent after a crash. With 224 kB noth
 
 **Fix.** `spawn_library_thread` asks glibc what it will take, and adds that. Every thread of the library starts there.
 
-**Test.** `it_does_so_in_a_program_with_large_thread_local_arrays`, in [agent.rs](../../tests/suite/agent.rs), has 4 MB of them while three holders crash. It failed before, and passed 20 runs of 20 after. The first program now ends well too, with and without a crash.
+**Test.** `it_does_so_in_a_program_with_large_thread_local_arrays`, in [node_agent.rs](../../tests/suite/failures/node_agent.rs), has 4 MB of them while three holders crash. It failed before, and passed 20 runs of 20 after. The first program now ends well too, with and without a crash.
 
 **Cost.** Each of the library's threads takes about 20 KiB more address space in other programs. Its copy of the arrays is private memory that it never uses, as before: the C library gives every thread one.
 

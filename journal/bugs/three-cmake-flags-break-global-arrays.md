@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing Fortran. Case: `three_cmak
 
 **Fix.** The only option is that of [the plug-in](../fortran-buffers.md#the-plug-in).
 
-**Test.** `cmake_builds_a_widened_model_that_cxx_links_with_plain_compilers_or_the_wrappers` in [install.rs](../../tests/suite/install.rs).
+**Test.** `cmake_builds_a_widened_model_that_cxx_links_with_plain_compilers_or_the_wrappers` in [install.rs](../../tests/suite/interface/install.rs).

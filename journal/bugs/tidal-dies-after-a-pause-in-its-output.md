@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** The model deletes it first.
 
-**Test.** `a_surviving_forecast_writes_a_new_file_that_no_paused_rank_has_open` in [tidal.rs](../../tests/suite/tidal.rs).
+**Test.** `a_surviving_forecast_writes_a_new_file_that_no_paused_rank_has_open` in [tidal_model.rs](../../tests/suite/collectives/tidal_model.rs).
 
 **Cost.** None known.

@@ -9,7 +9,7 @@ was never synced, so a loss of power could take all checkpoints with it.
 
 **Fix.** Rank 0 prints and flushes inside the last leg, so losing it repeats the leg. It syncs the parent with each checkpoint.
 
-**Test.** `the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced` in [tidal.rs](../../tests/suite/tidal.rs).
+**Test.** `the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced` in [tidal_model.rs](../../tests/suite/collectives/tidal_model.rs).
 
 **Cost.** The summary may come twice. One more `fsync` on one rank for each checkpoint, not measured.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A rank locks that socket. A child does not inherit the lock, and is refused at once, with the remedy.
 
-**Test.** `an_mpi_program_that_a_rank_starts_is_refused_under_slurm` in [nesting.rs](../../tests/suite/nesting.rs) fails without the fix.
+**Test.** `an_mpi_program_that_a_rank_starts_is_refused_under_slurm` in [nested_launches.rs](../../tests/suite/launch/nested_launches.rs) fails without the fix.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to spares.
 
 **Fix.** The rank is noted once it is known. The list leaves out a failed node whose host answers for another.
 
-**Test.** `the_last_line_of_a_former_spare_gives_its_rank` and `a_host_whose_process_was_respawned_is_not_called_silent`, in `tests/suite/debugging.rs`.
+**Test.** `the_last_line_of_a_former_spare_gives_its_rank` and `a_host_whose_process_was_respawned_is_not_called_silent`, in `tests/suite/diagnosis/debugging.rs`.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The chain of origins is removed, the oldest first.
 
-**Test.** `a_run_that_was_resumed_twice_leaves_no_checkpoint` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_run_that_was_resumed_twice_leaves_no_checkpoint` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).

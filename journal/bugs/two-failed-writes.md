@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to files.
 
 **Fix.** Moves form a chain, and each failed one at its end is taken back.
 
-**Test.** `two_failed_writes_both_put_the_pointer_back` in [file_losses.rs](../../tests/suite/file_losses.rs).
+**Test.** `two_failed_writes_both_put_the_pointer_back` in [file_losses.rs](../../tests/suite/files_and_windows/file_losses.rs).

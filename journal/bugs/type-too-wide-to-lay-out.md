@@ -7,7 +7,7 @@
 **Fix.** The call is refused as it begins, with `MPI_ERR_NO_MEM` and advice, if an element spans over 1 GiB and the kernel will not map that much. A call on one rank or with no elements needs no copies, and is not refused.
 Making it work is not possible in general: if an element spans nearly the whole address space, there is no second place for it.
 
-**Test.** `a_type_too_wide_to_lay_out_is_an_error_and_not_the_end_of_the_process` in [user_operations.rs](../../tests/suite/user_operations.rs). It failed before the fix.
+**Test.** `a_type_too_wide_to_lay_out_is_an_error_and_not_the_end_of_the_process` in [user_operations.rs](../../tests/suite/collectives/user_operations.rs). It failed before the fix.
 
 **Cost.** Two system calls for such a type. With a type that cannot be laid out, an exclusive scan of two ranks is refused too, though it would combine nothing.
 

@@ -9,7 +9,7 @@ Case: unconfirmed_crash_stops_survivors.
 **Fix.** The keeper also runs it when a process has ended, no other has beaten for a second, and the neighbours have not been told. Those turns make no heartbeat.
 The simulator's launcher does the same, and its oracle no longer excuses this.
 
-**Test.** `the_launcher_confirms_a_crash_on_a_node_whose_other_ranks_are_stopped` in `tests/suite/doubt.rs`, and every seed of the soak.
+**Test.** `the_launcher_confirms_a_crash_on_a_node_whose_other_ranks_are_stopped` in `tests/suite/failures/cut_off_ranks.rs`, and every seed of the soak.
 
 **Cost.** The keeper reads its nodes' beats five times a second. Not measured.
 

@@ -13,8 +13,8 @@ pick other helpers for the measurements at start-up.
 by a hash of its sources. A launcher of another build does not stand in for a node's agent. `set_algorithm` is now a collective of
 the world, which compares the names and changes that communicator alone. The helpers follow from the census.
 
-**Test.** `tests/suite/mismatches.rs`: `a_setting_that_all_must_share_is_compared_at_start_up`,
-`another_build_of_the_same_version_cannot_join`; `crates/sim/tests/sim/mismatches.rs` for `set_algorithm`.
+**Test.** `tests/suite/collectives/mismatches.rs`: `a_setting_that_all_must_share_is_compared_at_start_up`,
+`another_build_of_the_same_version_cannot_join`; `crates/sim/tests/sim/collectives/mismatches.rs` for `set_algorithm`.
 
 **Cost.** The value under which the secret is put has another form. Time not measured. Builds whose sources differ only in a comment
 are refused too. `set_algorithm` returns a `Result`, and no longer affects other communicators.

@@ -13,7 +13,7 @@ That thread never answered. In each run that lost output, the trace showed the e
   And an attempt inside another let a halt in as it ended.
   The first two are staged by [ending_races.c](../../tests/programs/ending_races.c), which lost its line in 20 runs of 20 without each mend. The third has a unit test in [attempt.rs](../../crates/os/src/exit/attempt.rs).
 
-**Test.** `a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all` and `the_time_in_which_a_writer_has_no_core_does_not_count_against_it` in [saving.rs](../../tests/suite/saving.rs) are staged, and fail without the fixes.
+**Test.** `a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all` and `the_time_in_which_a_writer_has_no_core_does_not_count_against_it` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs) are staged, and fail without the fixes.
 The crowd then lost nothing in 1,013 runs on one core (measured).
 
 **Attacked.** The same crowd still lost a buffer, in its 877th run on one core and in 1 of 3,500 more (measured). Traces showed two causes. In each a thread could not be halted, so every locked stream was left alone.

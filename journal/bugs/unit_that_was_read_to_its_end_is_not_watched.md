@@ -12,7 +12,7 @@ but a read there cannot be told from a rewind and a read of the whole.
 
 **Fix.** A sequential unit stays where it is, and is [watched](parked_unit_that_is_rewound_at_its_end.md). The commit fails only if its first use was a read.
 
-**Test.** `a_unit_that_was_read_to_its_end_is_watched` in [streams.rs](../../tests/suite/streams.rs), whose job was seen to fail without the fix. `a_stream_that_was_read_to_its_end_may_be_appended_to` and `a_watched_unit_may_be_closed_or_appended_to` hold the history.
+**Test.** `a_unit_that_was_read_to_its_end_is_watched` in [streams.rs](../../tests/suite/recovery/streams.rs), whose job was seen to fail without the fix. `a_stream_that_was_read_to_its_end_may_be_appended_to` and `a_watched_unit_may_be_closed_or_appended_to` hold the history.
 
 **Cost.** A model that follows a growing file of commands on such a unit, and never rewinds, is now refused after a recovery. Its first use is also a read at the end.
 

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the resilient loop.
 
 **Fix.** The loop makes it fail.
 
-**Test.** `a_partition_that_is_not_ready_holds_up_no_recovery` in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `a_partition_that_is_not_ready_holds_up_no_recovery` in [rollback.rs](../../tests/suite/recovery/rollback.rs).

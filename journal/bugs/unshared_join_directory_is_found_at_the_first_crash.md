@@ -14,7 +14,7 @@ Found by a model that wrote none of the code, testing launchers, spares and tool
 
 **Fix:** under `--respawn`, one process of each node reads the ticket in start-up, and `MPI_Init` fails if it is not this job's.
 
-**Test:** `respawning_is_refused_at_once_if_the_machines_do_not_share_the_join_directory` in [spares.rs](../../tests/suite/spares.rs).
+**Test:** `respawning_is_refused_at_once_if_the_machines_do_not_share_the_join_directory` in [spares.rs](../../tests/suite/recovery/spares.rs).
 
 **Cost:** a job with a join directory has one more barrier in start-up. The check was not tried on NFS.
 

@@ -8,7 +8,7 @@ Cases: `recruited_spare_hangs_in_rebuild`, `finalize_hangs_on_silent_spare`, and
 
 **Fix.** A spare that joins welcomes those that have not. A welcome to a silent spare goes on, but does not keep a rank from being done.
 
-**Test.** In crates/sim/tests/sim/recoveries.rs, `a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not` and `finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken`.
+**Test.** In crates/sim/tests/sim/recovery/missed_news.rs, `a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not` and `finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken`.
 
 **Cost.** Nodes of spares send welcomes too, within the same budget for inquiries. Not measured.
 

@@ -13,7 +13,7 @@ The process cannot go on, since the engine holds the buffers of the call that wa
 **Left: `longjmp`.** The C library can run a handler for the frames that a `longjmp` passes (`_pthread_cleanup_push`), but it tells them by their addresses, and so runs it for a switch to a coroutine too.
 An operation may switch and come back, so that would end valid programs. Until it comes back, nothing tells the two apart. It is [a known issue](../../tests/known/operation_leaves_by_longjmp/README.md).
 
-**Test.** [unwound.rs](../../tests/suite/unwound.rs). Its tests of a cancelled call and of an operation that ends its rank fail without the fix. The others hold what must not change.
+**Test.** [cancelled_threads.rs](../../tests/suite/messages/cancelled_threads.rs). Its tests of a cancelled call and of an operation that ends its rank fail without the fix. The others hold what must not change.
 
 **Cost.** Above `MPI_THREAD_SINGLE`, each call takes about 19 ns more: `MPI_Comm_rank` went from 7 ns to 26 (measured on a busy machine, without link-time optimisation). At that level it went from 5 ns to 6.
 A thread that waits in a call cannot be cancelled, which for the deferred type was already so once it slept.

@@ -8,4 +8,4 @@
 
 **Fix.** Rank 0 says in `MPI_Init` if all do, and names `SHOAL_ROLE`. The job is not refused, since it runs right without a crash, and can shrink after one.
 
-**Test.** `a_spare_takes_no_rank_of_another_folder_unless_both_have_one_role` in [spares.rs](../../tests/suite/spares.rs).
+**Test.** `a_spare_takes_no_rank_of_another_folder_unless_both_have_one_role` in [spares.rs](../../tests/suite/recovery/spares.rs).

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the operator's tools.
 
 **Fix.** Vacancies get no share.
 
-**Test.** `vacancies_take_no_share_of_the_trace`, in [report.rs](../../tests/suite/report.rs).
+**Test.** `vacancies_take_no_share_of_the_trace`, in [report.rs](../../tests/suite/diagnosis/report.rs).

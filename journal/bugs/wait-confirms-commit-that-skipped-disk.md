@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** Tidying no longer counts, and a commit that was due is owed until it or a later one is written. The wait writes it.
 
-**Test.** `a_wait_returns_with_the_last_commit_on_disk` in [checkpoints.rs](../../tests/suite/checkpoints.rs).
+**Test.** `a_wait_returns_with_the_last_commit_on_disk` in [checkpoints.rs](../../tests/suite/recovery/checkpoints.rs).
 
 **Cost.** A wait lasts until the mark is made and older folders are gone.

@@ -15,7 +15,7 @@ it cancel after the receiver has finalized. Until the other message comes, this 
 ([test](../../tests/known/waitany_outlasts_a_finalized_peer)). And where errors return, `MPI_Waitall` still waits for its other requests, as it does after any error.
 Most of this [was mended later](waitany-outlasts-a-finalized-peer.md).
 
-**Tests.** The last four of [the simulator's](../../crates/sim/tests/sim/deadlines.rs), two of which hold that there is no false alarm, and `deserted` in
+**Tests.** The last four of [the simulator's](../../crates/sim/tests/sim/messages/deadlines.rs), two of which hold that there is no false alarm, and `deserted` in
 [deadlines.c](../../tests/programs/deadlines.c), which hung before. The jobs that first showed it held in 60 of 60 runs (measured).
 
 **Cost.** A program that carries on after a desertion gets an error for a request to that process which it might have cancelled. Once any peer is known to have left,

@@ -12,7 +12,7 @@ Failing it at `SHOAL_DEADLINE` was weighed and dropped: an idle server one of wh
 
 `MPI_Waitall` returns a second after a failure, and marks the unfinished requests with `MPI_ERR_PENDING`, as MPI allows.
 
-**Tests.** [deadlocks.rs](../../crates/sim/tests/sim/deadlocks.rs) has rings of up to 20 ranks, and 60 runs in which all ranks are blocked while a message crosses a slow link, which must give no error.
+**Tests.** [deadlocks.rs](../../crates/sim/tests/sim/messages/deadlocks.rs) has rings of up to 20 ranks, and 60 runs in which all ranks are blocked while a message crosses a slow link, which must give no error.
 `deadlocked` and `left_pending` in [deadlines.c](../../tests/programs/deadlines.c) hang without the fix.
 
 **Cost.** Two new answers on the channels, and nothing for the agents. A wait with such a request is surveyed after 1, 2, 4 ... seconds, and then each minute. That takes two small frames for each pair of ranks of which one

@@ -10,7 +10,7 @@ A link between their nodes swallowed TCP meanwhile, but silenced nobody. The mes
 **Fix.** For this one fault and this one kind of wait, the 10 seconds run from the sending if that is later. A message that was sent before the fault is judged as before.
 So are cuts, pauses and deaths, and every receive that names its source.
 
-**Test.** The seeds are in `crates/sim/tests/sim/faults.rs`.
+**Test.** The seeds are in `crates/sim/tests/sim/failures/soak.rs`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ No case: seed 5000360014241 of the simulator found it, with small tables.
 
 **Fix.** After 30 s it also asks every node in turn, 5 s each.
 
-**Test.** `a_receive_from_any_rank_hears_of_a_member_that_never_got_the_group`, in `crates/sim/tests/sim/miscarriages.rs`.
+**Test.** `a_receive_from_any_rank_hears_of_a_member_that_never_got_the_group`, in `crates/sim/tests/sim/create/partial_failures.rs`.
 
 **Cost.** A node with such a receive asks one more node at a time, for as long as it waits. If the link to that node is broken, the receive may now fail.
 

@@ -9,6 +9,6 @@ A loop of those calls had that in 21 of 45,098 rounds with the release 8e622f71,
 
 **Fix.** MPI asks only that repeated tests succeed in the end, but programs rely on more. `MPI_Win_complete` now waits for a reply from each target on another node, which it asks for behind the notice.
 
-**Test.** `a_barrier_does_not_overtake_the_end_of_an_access_epoch`, in `tests/suite/window_completion.rs`.
+**Test.** `a_barrier_does_not_overtake_the_end_of_an_access_epoch`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** One more round trip in `MPI_Win_complete`, for all targets at once. It was not timed.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to windows and r
 
 **Fix.** An empty batch touches no memory, so it is answered. A question from a search for lock cycles still closes such a window.
 
-**Test.** `a_target_may_exit_as_soon_as_its_exposure_epoch_has_ended`, in `tests/suite/window_completion.rs`.
+**Test.** `a_target_may_exit_as_soon_as_its_exposure_epoch_has_ended`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** None is known.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** Reported faults are counted. Only one that came after the window was made, and after the program last opened an epoch on it, excuses its free.
 
-**Test.** `a_fault_from_before_a_window_was_made_does_not_excuse_its_failure`, in `tests/suite/window_completion.rs`.
+**Test.** `a_fault_from_before_a_window_was_made_does_not_excuse_its_failure`, in `tests/suite/files_and_windows/one_sided_completion.rs`.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 
 **Fix.** Calls on a window give the heartbeats 1.5 s, so a loop that polls one gets its error that much later.
 
-**Test.** `a_window_outlives_a_silence_that_ends_just_after_the_first_call` in [outages.rs](../../crates/sim/tests/sim/outages.rs).
+**Test.** `a_window_outlives_a_silence_that_ends_just_after_the_first_call` in [outages.rs](../../crates/sim/tests/sim/recovery/outages.rs).

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 **Fix.** Neither is counted, and both clear a rank of suspicion.
 
-**Test.** `such_an_access_is_refused_even_if_its_origin_restores_nothing`, with `OVERLAPS`, in [rollback.rs](../../tests/suite/rollback.rs).
+**Test.** `such_an_access_is_refused_even_if_its_origin_restores_nothing`, with `OVERLAPS`, in [rollback.rs](../../tests/suite/recovery/rollback.rs).

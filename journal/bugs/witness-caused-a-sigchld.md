@@ -10,4 +10,4 @@ Cases: `finalize_sends_the_program_a_sigchld`.
 
 **Fix.** A child that has no exit signal stands in between. The holder of Hydra's `-disable-auto-cleanup` caused the signal too, and is started in the same way.
 
-**Test.** `finalizing_sends_no_sigchld` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `finalizing_sends_no_sigchld` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).

@@ -10,4 +10,4 @@ Cases: `witness_keeps_a_programs_own_filter_open`.
 
 **Fix.** A stream is followed through the rank's own children, and only what lies behind them counts and is kept open. A filter that is a thread or a grandchild is not recognised.
 
-**Test.** `a_program_can_wait_for_its_own_filter` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `a_program_can_wait_for_its_own_filter` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).

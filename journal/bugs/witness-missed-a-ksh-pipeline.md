@@ -10,4 +10,4 @@ Cases: `ksh_pipeline_hides_a_crash`.
 
 **Fix.** Sockets get one too.
 
-**Test.** `a_pipeline_of_sockets_hides_no_crash` in [witnesses.rs](../../tests/suite/witnesses.rs).
+**Test.** `a_pipeline_of_sockets_hides_no_crash` in [witnesses.rs](../../tests/suite/launch/witnesses.rs).

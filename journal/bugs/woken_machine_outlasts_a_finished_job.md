@@ -8,4 +8,4 @@
 
 **Fix.** After the same 30 s it ends any that has not finalized.
 
-**Test.** `a_machine_that_wakes_after_its_job_has_finished_without_it_ends_with_success` in [joining.rs](../../tests/suite/joining.rs).
+**Test.** `a_machine_that_wakes_after_its_job_has_finished_without_it_ends_with_success` in [joining.rs](../../tests/suite/recovery/joining.rs).

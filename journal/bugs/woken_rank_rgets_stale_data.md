@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing one-sided calls.
 
 **Fix.** `MPI_Rget` and `MPI_Rput` end with that check on the short way too.
 
-**Test.** `the_first_get_with_a_request_of_a_rank_that_was_left_out_fails`, in `tests/suite/window_completion.rs`.
+**Test.** `the_first_get_with_a_request_of_a_rank_that_was_left_out_fails`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** Such a call takes the engine's lock.

@@ -11,6 +11,6 @@ The handler maps the same file privately over the windows, or a copy if the memo
 
 Killing the rank outright would be shorter, but a rank that wakes is promised errors. Giving the survivors copies would end their sharing with each other.
 
-**Test.** `nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out`, in `tests/suite/window_completion.rs`.
+**Test.** `nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** A sleep of the woken rank may end early. Allocating and freeing a window take five more system calls. A rank in another PID namespace cannot be signalled, so its stores are still seen. Its children were [dealt with later](child_of_a_left_out_rank_spoils_a_window.md).

@@ -11,6 +11,6 @@ Case: `wrapped_exit_0_fails_with_few_files`. It came with [the fix for late cras
 **Fix.** The library stands in for `_exit` and `_Exit`, and tells the launcher. The launcher counts the pidfds when it deals nodes to proxies, and uses all but 16 descriptors.
 The same hole let `_exit(0)` hide a failed `MPI_Finalize` from other launchers. That now gives 1.
 
-**Test.** `a_wrapped_program_may_end_without_its_exit_handlers` and `skipping_the_exit_handlers_hides_no_failed_finalize` in [witnesses.rs](../../tests/suite/witnesses.rs) fail without the fix.
+**Test.** `a_wrapped_program_may_end_without_its_exit_handlers` and `skipping_the_exit_handlers_hides_no_failed_finalize` in [witnesses.rs](../../tests/suite/launch/witnesses.rs) fail without the fix.
 
 **Cost.** Two more exported names. `exec` and Python's `os._exit` do not pass through them, so they still need the pidfd. Without evidence the status is not 0.

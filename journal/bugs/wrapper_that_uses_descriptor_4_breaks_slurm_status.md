@@ -8,6 +8,6 @@
 
 **Fix.** Both have numbers from 10 on, as the other descriptors of Shoal's launchers do.
 
-**Test.** `a_wrapper_may_use_the_descriptors_that_a_shell_leaves_to_it` in [slurm.rs](../../tests/suite/slurm.rs) fails without the fix.
+**Test.** `a_wrapper_may_use_the_descriptors_that_a_shell_leaves_to_it` in [slurm.rs](../../tests/suite/launch/slurm.rs) fails without the fix.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A rank that crashes or exits tells its launcher the status as it ends.
 
-**Test.** `a_wrappers_clean_up_does_not_hide_the_first_cause` in [wrappers.rs](../../tests/suite/wrappers.rs). It was seen to fail without the fix.
+**Test.** `a_wrappers_clean_up_does_not_hide_the_first_cause` in [wrappers.rs](../../tests/suite/launch/wrappers.rs). It was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 
 **Fix.** Every long wait for a lock looks, so the window fails with the error for a cycle. Neither can go on: MPI lets the first rank load from its own part as soon as its call has returned, so that lock cannot be yielded.
 
-**Test.** `a_cycle_of_locks_inside_a_node_fails_the_window`, in `tests/suite/window_completion.rs`.
+**Test.** `a_cycle_of_locks_inside_a_node_fails_the_window`, in `tests/suite/files_and_windows/one_sided_completion.rs`.
 
 **Cost.** A wait of over 40 ms inside a node sends its holder a few questions, and then one a second.

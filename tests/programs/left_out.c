@@ -9,7 +9,7 @@
 
 #include <signal.h>
 
-/* As in suite/left_out.rs. By then the survivors have shrunk. */
+/* As in suite/failures/left_out.rs. By then the survivors have shrunk. */
 enum { HEAL_S = 18 };
 /* Longer than the silence after which a rank may be left out. */
 enum { LONG_PAUSE_S = 7 };

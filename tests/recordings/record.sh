@@ -1,6 +1,6 @@
 #!/bin/bash
 # Records the timings on which tests judge stragglers. Run it after `make`, if the library comes to measure them differently.
-# NAME.json.gz is a trace, for tests/suite/report.rs. NAME.samples is what `shoal status` sees, for its own tests.
+# NAME.json.gz is a trace, for tests/suite/diagnosis/report.rs. NAME.samples is what `shoal status` sees, for its own tests.
 set -eu
 cd "$(dirname "$0")/../.."
 here=$PWD/tests/recordings bin=build/prefix/bin scratch=$(mktemp -d)

@@ -1,75 +1,20 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
+//!
+//! Each folder is a subject. A test is long if it is inside a module named `long`: `make test` leaves those to `make long-tests`.
 
-mod agent;
-mod checkpoints;
-mod closed;
 mod collectives;
-mod communicators;
-mod costs;
-mod datatypes;
-mod deadlines;
-mod debugging;
-mod delivery;
-mod doubt;
-mod emulation;
-mod endings;
-mod errors;
-mod examples;
-mod exit_status;
-mod exiting;
-mod file_losses;
-mod files;
-mod finalizing;
-mod fortran;
-mod growth;
-mod identities;
-mod inquest;
-mod install;
+mod diagnosis;
+mod failures;
+mod files_and_windows;
 mod interface;
-mod interference;
-mod joining;
-mod kept_errors;
-mod launcher;
-mod left_out;
-mod libfabric;
+mod launch;
 mod messages;
-mod mishaps;
-mod mismatches;
-mod mixtures;
-mod model;
-mod nesting;
-mod objects;
-mod one_sided;
-mod partial;
-mod parting;
-mod pmix;
 mod recovery;
-mod reductions;
-mod replay;
-mod report;
-mod requests;
-mod resilient;
-mod rollback;
-mod saving;
-mod scripts;
-mod seals;
-mod sites;
-mod slurm;
-mod spares;
-mod startup;
-mod status;
-mod status_rule;
-mod streams;
-mod surroundings;
-mod tidal;
-mod topologies;
-mod uneven;
-mod unwound;
-mod user_operations;
-mod window_completion;
-mod windows;
-mod witnesses;
-mod wrappers;
+
+#[path = ""]
+mod long {
+    mod scripts;
+}
 
 use std::process::Command;
 

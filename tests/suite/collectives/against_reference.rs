@@ -12,11 +12,6 @@ fn the_values_used_here_expose_the_order_of_a_sum() {
 }
 
 #[test]
-fn results_are_exact_from_no_bytes_to_many_mebibytes() {
-    passes_on_every_shape("collectives", "sizes 18000000");
-}
-
-#[test]
 fn calls_of_any_kind_and_size_can_follow_each_other() {
     passes_on("2x8", "block", "random_order", "mixed");
     passes_on("5,2,6", "cyclic", "random_order", "mixed");
@@ -35,11 +30,6 @@ fn many_calls_can_be_outstanding_and_end_in_any_order() {
 #[test]
 fn small_calls_and_a_large_one_share_a_communicator() {
     passes_on_every_shape("collectives", "small_behind_large");
-}
-
-#[test]
-fn ranks_that_run_ahead_disturb_nothing() {
-    passes_on_every_shape("collectives", "ragged 1000");
 }
 
 #[test]
@@ -79,17 +69,6 @@ fn results_are_exact_where_ranks_may_not_read_each_others_memory() {
     job.env("SHOAL_SINGLE_COPY", "off").run().assert_passed();
 }
 
-#[test]
-fn buffers_may_exceed_4_gibibytes() {
-    const NEEDED_BYTES: u64 = 18 << 30;
-    if available_bytes() < NEEDED_BYTES {
-        eprintln!("skipped: this test needs {} GiB of free memory", NEEDED_BYTES >> 30);
-        return;
-    }
-    passes_on("1x2", "block", "huge", "everything");
-    passes_on("2x1", "block", "huge", "everything");
-}
-
 /// What the machine has free, or the container's limit if that is less.
 fn available_bytes() -> u64 {
     let number_after = |path, label| {
@@ -101,19 +80,44 @@ fn available_bytes() -> u64 {
 }
 
 #[test]
-fn results_are_exact_with_one_copy_and_with_two() {
-    for algorithm in ["streamed:copies=1", "streamed:copies=2", "scatter-allgather:copies=1"] {
-        for layout in ["1x5", "3,1,2"] {
-            let job = Program::test("collectives").job("sizes 18000000").layout(layout);
-            job.env("SHOAL_ALGORITHM", algorithm).run().assert_passed();
-        }
-    }
-}
-
-#[test]
 fn results_are_exact_where_hops_are_so_long_that_waiters_nap() {
     for case in ["ragged 100", "outstanding", "small_behind_large"] {
         let job = Program::test("collectives").job(case).layout("3,1,2");
         job.options("--latency 500us").run().assert_passed();
+    }
+}
+
+mod long {
+    use super::*;
+
+    #[test]
+    fn results_are_exact_from_no_bytes_to_many_mebibytes() {
+        passes_on_every_shape("collectives", "sizes 18000000");
+    }
+
+    #[test]
+    fn ranks_that_run_ahead_disturb_nothing() {
+        passes_on_every_shape("collectives", "ragged 1000");
+    }
+
+    #[test]
+    fn buffers_may_exceed_4_gibibytes() {
+        const NEEDED_BYTES: u64 = 18 << 30;
+        if available_bytes() < NEEDED_BYTES {
+            eprintln!("skipped: this test needs {} GiB of free memory", NEEDED_BYTES >> 30);
+            return;
+        }
+        passes_on("1x2", "block", "huge", "everything");
+        passes_on("2x1", "block", "huge", "everything");
+    }
+
+    #[test]
+    fn results_are_exact_with_one_copy_and_with_two() {
+        for algorithm in ["streamed:copies=1", "streamed:copies=2", "scatter-allgather:copies=1"] {
+            for layout in ["1x5", "3,1,2"] {
+                let job = Program::test("collectives").job("sizes 18000000").layout(layout);
+                job.env("SHOAL_ALGORITHM", algorithm).run().assert_passed();
+            }
+        }
     }
 }

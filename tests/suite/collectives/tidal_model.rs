@@ -46,11 +46,6 @@ fn the_output_has_the_same_bytes_on_any_layout() {
 }
 
 #[test]
-fn a_transpose_of_48_mebibytes_a_rank_arrives_intact() {
-    assert_eq!(digest(tidal("--transpose 48MiB").layout("3,2,2")), digest(tidal("").layout("1x7")));
-}
-
-#[test]
 fn checkpoints_change_nothing_and_are_cleared_away() {
     let directory = tempfile::tempdir().unwrap();
     let saving = format!("--checkpoints {} --checkpoint-every 70", directory.path().display());
@@ -127,4 +122,13 @@ fn the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_sync
     let run = job.env("LD_PRELOAD", shim.path().to_str().unwrap()).env("PARENT", parent).run();
     assert!(run.stderr.contains("SIGKILL") && run.stdout.contains("\ndigest "), "{run}");
     assert!(run.stderr.contains("the parent is synced"), "{run}");
+}
+
+mod long {
+    use super::*;
+
+    #[test]
+    fn a_transpose_of_48_mebibytes_a_rank_arrives_intact() {
+        assert_eq!(digest(tidal("--transpose 48MiB").layout("3,2,2")), digest(tidal("").layout("1x7")));
+    }
 }

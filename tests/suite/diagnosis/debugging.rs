@@ -14,7 +14,7 @@ fn mistake(case: &str) -> Job {
 }
 
 fn line(comment: &str) -> String {
-    let mut lines = include_str!("../programs/mistaken.c").lines();
+    let mut lines = include_str!("../../programs/mistaken.c").lines();
     format!("mistaken.c:{}", 1 + lines.position(|line| line.ends_with(&format!("/* {comment} */"))).unwrap())
 }
 

@@ -9,8 +9,8 @@ use std::process::Command;
 use serde_json::Value;
 use shoal_tests::{Job, Program, Run, repository};
 
+use super::trace_replay::Timings;
 use crate::output;
-use crate::replay::Timings;
 
 /// Every sentence that blames a rank or a node has these words.
 const BLAME: &str = "the others up";

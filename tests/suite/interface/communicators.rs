@@ -31,13 +31,6 @@ fn making_and_freeing_leaves_memory_and_descriptors_level() {
     passes_on("3,2", "cyclic", "communicators", "churn");
 }
 
-#[test]
-fn an_idle_communicator_or_persistent_collective_takes_under_a_mebibyte_of_address_space() {
-    for layout in ["1x2", "3,2"] {
-        passes_on(layout, "block", "communicators", "idle");
-    }
-}
-
 /// With so little address space there are rooms for some sixty groups at a time, and the program makes six thousand.
 #[test]
 fn making_and_freeing_goes_on_under_a_limit_on_file_size() {
@@ -66,11 +59,6 @@ fn threads_make_communicators_at_once_without_mixing_them() {
 }
 
 #[test]
-fn a_hundred_thousand_communicators_of_every_kind_leave_memory_level() {
-    Program::test("groups").job("churn").layout("2,1").reporting_progress().run().assert_passed();
-}
-
-#[test]
 fn messages_between_sides_name_ranks_of_the_remote_group() {
     passes_between_sides("messages");
 }
@@ -96,5 +84,21 @@ fn an_intercommunicator_shrinks_to_its_survivors() {
 fn both_sides_of_an_intercommunicator_hear_of_a_wrong_root_or_count() {
     for layout in ["3,2,2", "7x1", "1x7"] {
         passes_on(layout, "block", "intercomms", "disagreements");
+    }
+}
+
+mod long {
+    use super::*;
+
+    #[test]
+    fn an_idle_communicator_or_persistent_collective_takes_under_a_mebibyte_of_address_space() {
+        for layout in ["1x2", "3,2"] {
+            passes_on(layout, "block", "communicators", "idle");
+        }
+    }
+
+    #[test]
+    fn a_hundred_thousand_communicators_of_every_kind_leave_memory_level() {
+        Program::test("groups").job("churn").layout("2,1").reporting_progress().run().assert_passed();
     }
 }

@@ -8,7 +8,7 @@ use std::{panic, thread};
 
 use shoal_tests::Job;
 
-use crate::exit_status::Model;
+use super::exit_status::Model;
 
 /// The first five are Shoal's. Each starts six ranks on three nodes.
 const LAUNCHERS: [&str; 7] = ["run", "machines", "respawn", "mpiexec", "sbatch", "hydra", "mpirun"];

@@ -2,7 +2,7 @@
 
 use shoal_tests::{Program, Run};
 
-use crate::spares::scripted;
+use crate::recovery::long::spares::scripted;
 
 /// After a failure, it takes longer than the launcher waits for a program that the job has finished without.
 const SAVE: &str = r#""$@" || { sleep 38; echo "rank $PMI_RANK has saved"; exit 1; }"#;

@@ -7,7 +7,7 @@ use std::{fs, thread};
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program, Run, repository};
 
-use crate::debugging::shoal;
+use crate::diagnosis::long::debugging::shoal;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(50);

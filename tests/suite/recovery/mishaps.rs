@@ -7,7 +7,7 @@ use std::path::Path;
 
 use shoal_tests::{Program, Run};
 
-use crate::checkpoints::{Site, frail_disk};
+use super::checkpoints::{Site, frail_disk};
 
 const RANKS: usize = 3;
 const WINDS: [i32; 7] = [3, 1, 4, 15, 9, 26, 5];
@@ -146,7 +146,7 @@ fn input_from_before_the_loop_is_right_if_each_pass_rewinds_it_and_otherwise_an_
             let run = job.layout("3x1").options("--spares 1").run();
             assert!(run.stderr.contains("going on from"), "{run}");
             if habit.is_empty() {
-                crate::checkpoints::assert_failed(&run, "a read has found nothing");
+                super::checkpoints::assert_failed(&run, "a read has found nothing");
             } else {
                 assert_reference_output(&site, &run);
             }

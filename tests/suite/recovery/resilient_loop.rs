@@ -201,7 +201,7 @@ fn a_file_that_is_damaged_swapped_or_missing_is_an_error() {
 
 #[test]
 fn every_fortran_binding_has_the_loop() {
-    for (name, binding) in crate::fortran::BINDINGS {
+    for (name, binding) in crate::interface::fortran::BINDINGS {
         let arguments = format!("-O2 {binding} tests/fortran/resilient.F90");
         let job = Program::fortran(&format!("resilient-{name}"), &arguments).job("");
         let run = job.layout("3x1").options("--spares 1").run();

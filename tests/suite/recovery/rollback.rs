@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_tests::{Program, built, repository};
 
-use crate::checkpoints::{Site, assert_failed, assert_finished, assert_recovered, frail_disk};
+use super::checkpoints::{Site, assert_failed, assert_finished, assert_recovered, frail_disk};
 
 #[track_caller]
 fn outlives_a_crash(model: &str) {

@@ -2,7 +2,7 @@
 
 use shoal_tests::{Program, Run};
 
-use crate::checkpoints::{Site, assert_failed};
+use super::checkpoints::{Site, assert_failed};
 
 fn in_c() -> Program {
     Program::test("series")
@@ -191,7 +191,7 @@ fn a_rank_that_was_left_out_loses_a_file_that_it_has_opened_since() {
 
 #[test]
 fn a_stream_to_a_monitor_fails_no_commit() {
-    crate::checkpoints::assert_finished(&Site::new().run("", "monitored"));
+    super::checkpoints::assert_finished(&Site::new().run("", "monitored"));
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn an_exchange_that_has_ended_still_contradicts_a_collective_in_its_place() {
 }
 
 /// Trades a byte with each neighbour, and returns those that came.
-pub(super) async fn exchange(
+pub async fn exchange(
     caller: &Caller,
     world: CommId,
     kind: u8,

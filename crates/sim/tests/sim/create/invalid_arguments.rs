@@ -558,7 +558,7 @@ fn an_exchange_is_crossed_with_a_muster_only_if_it_needs_the_rank_that_is_in_tha
                 _ => {}
             }
             let peers = [&[0][..usize::from(me == source)], &[source][..usize::from(me == 0)]];
-            let received = super::mismatches::exchange(caller, world, 0, 7, peers).await;
+            let received = crate::collectives::mismatches::exchange(caller, world, 0, 7, peers).await;
             if me == 0 {
                 assert_eq!(received.ok(), (!is_crossed).then(|| vec![7]));
                 muster().await;

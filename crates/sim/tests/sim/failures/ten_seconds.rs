@@ -8,7 +8,7 @@ use shoal_plan::{Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
-use crate::detours::exact;
+use crate::links::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);

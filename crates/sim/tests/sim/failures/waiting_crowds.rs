@@ -8,7 +8,7 @@ use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::faults::BUDGET_PACKETS_PER_SECOND;
 use shoal_sim::{Caller, Setup, Simulation};
 
-use crate::detours::exact;
+use crate::links::detours::exact;
 
 const NODES: usize = 16;
 const RANKS_A_NODE: usize = 64;

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Layout, Node, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
-use crate::detours::exact;
+use crate::links::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const CUT_AT: Duration = Duration::from_millis(500);

@@ -11,7 +11,7 @@ use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::fabric::{Damage, Hardware, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 
-use crate::detours::exact;
+use crate::links::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);

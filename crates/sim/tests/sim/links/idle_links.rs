@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_plan::{Collective, Layout};
 use shoal_sim::{Caller, Damage, Setup, Simulation};
 
-use crate::detours::exact;
+use super::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const FAULT_AT: Duration = Duration::from_secs(4);

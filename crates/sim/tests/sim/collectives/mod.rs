@@ -1,0 +1,16 @@
+//! Plans under the checker, and the engine that runs them.
+
+mod compound_requests;
+mod forecast;
+pub mod mismatches;
+mod planted_bugs;
+mod single_copy;
+mod transposes;
+mod uncached_copies;
+mod uneven_counts;
+
+#[path = ""]
+mod long {
+    mod conformance;
+    mod plans;
+}

@@ -1,0 +1,11 @@
+//! Matching, order, and the end of a wait for a message.
+
+mod cancelling;
+mod datagrams;
+mod deadlines;
+mod deadlocks;
+mod freed_receives;
+mod idle_receives;
+mod matching;
+mod ordering;
+mod requests_at_exit;

@@ -1,0 +1,16 @@
+//! Messages, requests and threads.
+
+mod datatypes;
+mod point_to_point;
+
+#[path = ""]
+mod long {
+    mod buffer_guards;
+    mod cancelled_threads;
+    mod libfabric;
+    mod requests;
+    mod requests_at_disconnect;
+    mod requests_at_exit;
+    mod threads_and_forks;
+    mod unusual_routes;
+}

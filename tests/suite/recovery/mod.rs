@@ -1,0 +1,13 @@
+//! The resilient loop, its checkpoints and its spares.
+
+#[path = ""]
+pub mod long {
+    mod checkpoints;
+    mod joining;
+    mod mishaps;
+    mod resilient_loop;
+    mod rollback;
+    mod spare_identity;
+    pub mod spares;
+    mod streams;
+}
