@@ -27,6 +27,7 @@
 //! Each run of the program's function is a *pass*. One rank's part of a checkpoint is an *image*. A rank's *partner* keeps
 //! a copy of its image, and the rank is that partner's *ward*.
 
+mod arrays;
 mod checkpoints;
 mod disk;
 mod error;
@@ -42,7 +43,8 @@ mod seeds;
 mod task;
 mod windows;
 
-pub use crate::checkpoints::{Array, Checkpoints};
+pub use crate::arrays::Array;
+pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
 pub use crate::resilient::{check_no_earlier_loop, run_resilient, run_resilient_with};
 pub use crate::windows::{Moments, WindowUse};

@@ -4,18 +4,17 @@
 //! fatal, the call then jumps out of the pass instead of returning. Otherwise the program gets the error, and leaves by itself.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, Once};
 
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
-use shoal_os::Region;
 use shoal_os::jump::{Landing, with_landing};
 use shoal_os::process::spawn_library_thread;
 use shoal_os::unwinding::{Escape, contain};
 
+use super::arrays::Protected;
 use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::{abort, init};
@@ -24,11 +23,11 @@ use crate::error::{Error, Result, fail};
 use crate::guard::lock;
 use crate::limits::ENDING_STACK_BYTES;
 use crate::p2p::matched::MESSAGES;
-use crate::{comm, datatype, request, rma};
+use crate::{comm, request, rma};
 
 /// What any thread may need of the pass that is running.
 struct Pass {
-    arrays: BTreeMap<String, Region>,
+    arrays: Protected,
     /// The first that a call has met. The pass has then failed, whatever it returns.
     fault: Option<Failure>,
     older: Arc<Baseline>,
@@ -100,11 +99,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 )
                 .map_err(for_the_loop)?;
             checkpoints.announce_first(baseline.bookmarks.advice())?;
-            let arrays = checkpoints
-                .restore_empty_arrays()
-                .into_iter()
-                .map(|name| (name, Region::default()))
-                .collect();
+            let arrays = Protected::at_start(checkpoints);
             let may_jump = context.pointer().addr() != function as usize;
             *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone(), may_jump });
             checkpoints.enter_program();
@@ -213,7 +208,7 @@ fn find_get_level() -> Option<extern "C" fn() -> c_int> {
     unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_level".as_ptr())) }
 }
 
-fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Region>) -> Result) -> Result {
+pub(super) fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut Protected) -> Result) -> Result {
     let Some((_, checkpoints)) = OWN_PASS.get() else {
         fail!(
             ERR_OTHER,
@@ -221,7 +216,7 @@ fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Re
         );
     };
     let with_pass = |act: &mut dyn FnMut(&mut Pass)| act(lock(&PASS).as_mut().expect("a pass is running"));
-    let (mut arrays, mut fault) = (BTreeMap::new(), None);
+    let (mut arrays, mut fault) = (Protected::default(), None);
     // The lock is not kept meanwhile, since another thread that meets a fault must be able to revoke.
     with_pass(&mut |pass| (arrays, fault) = (std::mem::take(&mut pass.arrays), pass.fault.clone()));
     // SAFETY: the loop has lent them to this thread for the pass, and `work` runs nothing of the program's that could come here.
@@ -231,32 +226,16 @@ fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Re
     result
 }
 
-pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Datatype) -> Result {
-    let (name, datatype) = (name.read()?, datatype::get_for(count, datatype)?);
-    let region = datatype.output(start, count)?;
-    let element = datatype.element.filter(|_| !region.is_empty()).map(|element| format!("{element:?}"));
-    in_pass(|checkpoints, arrays| {
-        // An array moves by way of a count of 0. Any other second use of a name is refused.
-        if arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
-            checkpoints.check_move(&name, &region)?;
-        } else {
-            checkpoints.restore_region(&name, element, &region)?;
-            let windows = rma::rollback::note_restore(&region)?;
-            checkpoints.window_use.restored |= windows;
-            if windows != 0 && checkpoints.has_sent() {
-                checkpoints.window_use.restored_after_sending |= windows;
-            }
-        }
-        arrays.insert(name, region);
-        Ok(())
-    })
-}
-
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
         rma::rollback::take_accesses(&mut checkpoints.window_use);
-        check_at_rest(checkpoints, arrays).and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(
-            |error| {
+        arrays
+            .regions()
+            .and_then(|regions| {
+                check_at_rest(checkpoints)?;
+                Ok(checkpoints.commit_regions(regions)?)
+            })
+            .map_err(|error| {
                 if error.failure().is_some() {
                     error
                 } else {
@@ -264,19 +243,12 @@ pub fn checkpoint_commit() -> Result {
                     let exclusion = check_own_membership("commit").err();
                     exclusion.unwrap_or_else(|| error.made_fatal("the other ranks wait in the commit"))
                 }
-            },
-        )
+            })
     })
 }
 
 /// Fails if this rank has something under way, or lost, that a recovery would forget.
-fn check_at_rest(checkpoints: &Checkpoints, arrays: &BTreeMap<String, Region>) -> Result {
-    if let Some((name, _)) = arrays.iter().find(|(_, region)| shoal_os::freed::is_surely_freed(region)) {
-        fail!(
-            ERR_BUFFER,
-            "the protected array `{name}` has been freed; in Fortran, assign to it with `(:)`, or else protect its name with a count of 0, and then with any new array"
-        );
-    }
+fn check_at_rest(checkpoints: &Checkpoints) -> Result {
     if request::is_any_active() {
         fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
     }
