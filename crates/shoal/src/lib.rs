@@ -27,6 +27,7 @@ pub mod datatype;
 pub mod diagnose;
 mod error;
 pub mod init;
+pub mod link;
 pub mod progress;
 pub mod raw;
 mod shm;

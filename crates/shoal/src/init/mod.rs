@@ -21,7 +21,7 @@ pub mod calibration;
 mod command;
 mod cores;
 mod default_interface;
-mod descriptors;
+pub(crate) mod descriptors;
 mod error;
 mod foreign;
 pub mod handover;

@@ -1,0 +1,212 @@
+//! The link between a model and its *keeper*: the process that starts it, holds its checkpoints, and starts it again after a fault.
+//!
+//! Each start of the model on all ranks is a *pass*. The two processes share a [page](page), and a socket on which the model
+//! sends [requests](Request). With no keeper, every call here but [`fault`] and [`start_again`] is harmless.
+
+pub mod page;
+pub mod shelf;
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{LazyLock, Mutex, PoisonError};
+use std::{env, io, process};
+
+use rustix::net::SendFlags;
+use rustix::process::{Pid, getppid};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_os::descriptor::{Checked, await_input};
+
+use self::page::{Welcome, Word};
+use crate::init::descriptors::{receive_with_files, send_with_files};
+use crate::{Failure, FailureKind};
+
+/// Holds the keeper's process number and the socket's descriptor. The model's own children inherit it, and are not kept.
+pub const VARIABLE: &str = "PMI_SHOAL_KEEPER";
+
+/// The longest request or reply.
+const MESSAGE_BYTES: usize = 64 << 10;
+
+/// What a model says to its keeper.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// A call on the [`shelf`]. It gets a reply.
+    Shelf(shelf::Call),
+    /// [`enter_loop`].
+    EnterLoop,
+    /// [`leave_loop`]. It gets an empty reply if all ranks have come so far.
+    LeaveLoop,
+    /// [`give_up`].
+    GiveUp,
+    /// The model has met a fault.
+    Fault {
+        /// What the error says.
+        text: String,
+        /// The rank that it blames.
+        culprit: Option<usize>,
+        /// Whether it comes of a silence or a broken link.
+        was_slow_to_find: bool,
+    },
+    /// [`start_again`].
+    StartAgain(String),
+}
+
+struct Link {
+    socket: Checked,
+    /// A child from `fork` is not kept.
+    pid: u32,
+    /// Held from a request until its reply.
+    turn: Mutex<()>,
+}
+
+static LINK: LazyLock<Option<Link>> = LazyLock::new(|| {
+    let offer = env::var(VARIABLE).ok()?;
+    let (keeper, descriptor) = offer.split_once(':')?;
+    (keeper.parse() == Ok(Pid::as_raw(getppid()))).then_some(())?;
+    let socket = shoal_os::launch::inherited(descriptor.parse().ok()?).ok()?;
+    Some(Link { socket: Checked::new(socket), pid: process::id(), turn: Mutex::new(()) })
+});
+
+static WELCOME: LazyLock<Option<Welcome>> = LazyLock::new(|| is_kept().then(page::read_welcome));
+
+static IS_RESTARTABLE: LazyLock<AtomicBool> =
+    LazyLock::new(|| AtomicBool::new(welcome().is_some_and(|it| it.is_restartable)));
+
+fn link() -> Option<&'static Link> {
+    LINK.as_ref().filter(|link| link.pid == process::id())
+}
+
+pub(crate) fn welcome() -> Option<&'static Welcome> {
+    WELCOME.as_ref()
+}
+
+/// Whether a keeper has started this very process.
+pub fn is_kept() -> bool {
+    link().is_some()
+}
+
+/// How often the model has been started before. It is the same on all ranks.
+pub fn pass() -> u64 {
+    welcome().map_or(0, |it| it.pass)
+}
+
+/// Why the pass before this one has ended.
+pub fn cause() -> Option<&'static str> {
+    welcome()?.cause.as_deref()
+}
+
+/// Whether the pass before this one has ended by [`start_again`].
+pub fn was_on_purpose() -> bool {
+    welcome().is_some_and(|it| it.was_on_purpose)
+}
+
+/// The number of the keepers' job. Unlike that of the model's own job, it is the same in every pass.
+pub fn job_id() -> Option<u64> {
+    welcome().map(|it| it.job_id)
+}
+
+/// A word in which the keeper publishes the end of its lease. It begins as `u64::MAX`.
+pub fn lease() -> &'static AtomicU64 {
+    page::word(Word::Lease)
+}
+
+/// Whether a fault is now to be passed to [`fault`].
+pub fn is_restartable() -> bool {
+    IS_RESTARTABLE.load(Relaxed)
+}
+
+/// Whether a process or a link has failed, and not the program. Only those are recovered from.
+pub fn is_fault(failure: &Failure) -> bool {
+    use FailureKind::*;
+    matches!(failure.kind, ProcessFailed | Revoked | Damaged | NoQuorum | NoMajority | Evicted)
+}
+
+/// From now on a fault starts the model again.
+pub fn enter_loop() {
+    IS_RESTARTABLE.store(is_kept(), Relaxed);
+    tell(&Request::EnterLoop);
+}
+
+/// Says that a new checkpoint is confirmed, so that this pass has not been futile.
+pub fn note_commit() {
+    page::word(Word::HasCommitted).store(1, Relaxed);
+}
+
+/// Returns once every rank has called it. If one does not, this process is ended, and the model perhaps started again.
+pub fn leave_loop() {
+    if !welcome().is_some_and(|it| it.has_restarts) {
+        finish();
+    }
+}
+
+/// Ends the time in which the model can be started again, by a vote of the keepers.
+pub(crate) fn finish() {
+    if is_restartable() {
+        if ask::<()>(&Request::LeaveLoop, None).is_err() {
+            await_kill()
+        }
+        IS_RESTARTABLE.store(false, Relaxed);
+    }
+}
+
+/// For a loop that has failed for good. What follows is the program's own affair.
+pub fn give_up() {
+    IS_RESTARTABLE.store(false, Relaxed);
+    tell(&Request::GiveUp);
+}
+
+/// Has all ranks of a [restartable](is_restartable) model start again. Any thread may call it.
+pub fn fault(failure: &Failure) -> ! {
+    let (culprit, was_slow_to_find) = (failure.culprit(), failure.was_slow_to_find());
+    tell(&Request::Fault { text: failure.to_string(), culprit, was_slow_to_find });
+    await_kill()
+}
+
+/// Like [`fault`], but it does not count against any limit.
+pub fn start_again(why: &str) -> ! {
+    tell(&Request::StartAgain(why.into()));
+    await_kill()
+}
+
+/// A model also dies with its keeper.
+fn await_kill() -> ! {
+    assert!(is_kept(), "only a kept model can start again");
+    shoal_os::exit::wait_for_the_end()
+}
+
+/// A program that has replaced the socket cannot be heard, and so must not wait for its keeper.
+fn tell(request: &Request) {
+    if let Some(link) = link() {
+        let sent = link.socket.get().and_then(|socket| send(socket, request, None));
+        assert!(sent.is_ok(), "{}", shoal_os::descriptor::LOST);
+    }
+}
+
+fn ask<T: DeserializeOwned>(request: &Request, file: Option<BorrowedFd>) -> io::Result<(T, Option<OwnedFd>)> {
+    let link = link().ok_or(io::ErrorKind::NotConnected)?;
+    let (_turn, socket) = (link.turn.lock().unwrap_or_else(PoisonError::into_inner), link.socket.get()?);
+    send(socket, request, file)?;
+    while await_input([socket.as_fd()], 1, None) != [true] {}
+    receive(socket).ok_or_else(|| io::Error::other("the keeper has gone"))
+}
+
+/// The value of [`VARIABLE`] for a child of this process that inherits `socket`.
+pub fn offer(socket: BorrowedFd) -> String {
+    format!("{}:{}", process::id(), socket.as_raw_fd())
+}
+
+/// Sends a request or a reply.
+pub fn send(socket: impl AsFd, message: &impl Serialize, file: Option<BorrowedFd>) -> io::Result<()> {
+    // An empty message could not be told from the end of the stream.
+    let bytes = postcard::to_allocvec(&(0u8, message)).expect("it is plain data");
+    Ok(rustix::io::retry_on_intr(|| send_with_files(&socket, &bytes, file.as_slice(), SendFlags::empty()))?)
+}
+
+/// Takes the next request or reply, if one has come.
+pub fn receive<T: DeserializeOwned>(socket: impl AsFd) -> Option<(T, Option<OwnedFd>)> {
+    let mut bytes = vec![0; MESSAGE_BYTES];
+    let (length, mut files, _) = receive_with_files(socket, &mut bytes)?;
+    let (_, message): (u8, T) = postcard::from_bytes(&bytes[..length]).ok()?;
+    Some((message, files.pop()))
+}

@@ -1,0 +1,80 @@
+//! The memory that a keeper shares with each model that it starts: a few words, and then the [`Welcome`].
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+
+use serde::{Deserialize, Serialize};
+use shoal_os::Region;
+
+use super::shelf;
+
+const NAME: &str = "link";
+const WORDS_BYTES: usize = 64;
+
+/// The words, as offsets. Each stands alone.
+#[derive(Clone, Copy)]
+pub enum Word {
+    /// See [`lease`](super::lease).
+    Lease = 0,
+    /// Set by [`note_commit`](super::note_commit), and cleared by the keeper.
+    HasCommitted = 8,
+    /// Set by a model as soon as it begins to abort or exit, and cleared by the keeper.
+    IsEnding = 16,
+}
+
+/// What a model is told as it starts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Welcome {
+    /// See [`pass`](super::pass).
+    pub pass: u64,
+    /// See [`cause`](super::cause).
+    pub cause: Option<String>,
+    /// See [`was_on_purpose`](super::was_on_purpose).
+    pub was_on_purpose: bool,
+    /// See [`job_id`](super::job_id).
+    pub job_id: u64,
+    /// Whether it is [restartable](super::is_restartable) from its start.
+    pub is_restartable: bool,
+    /// Whether it stays so until it has finalized.
+    pub has_restarts: bool,
+}
+
+static WORDS: LazyLock<Region> = LazyLock::new(|| {
+    let words = file().and_then(|file| Region::map(file, 0, WORDS_BYTES));
+    words.unwrap_or_else(|cause| panic!("cannot map the keeper's page: {cause}"))
+});
+
+fn file() -> io::Result<File> {
+    if let Some(file) = shelf::get(NAME)? {
+        return Ok(file);
+    }
+    let file = shelf::make(NAME)?;
+    file.set_len(WORDS_BYTES as u64)?;
+    file.write_all_at(&u64::MAX.to_ne_bytes(), Word::Lease as u64)?;
+    Ok(file)
+}
+
+/// The same word in the keeper and in its model.
+pub fn word(word: Word) -> &'static AtomicU64 {
+    WORDS.word(word as usize)
+}
+
+/// For a keeper, before it starts a model.
+pub fn write_welcome(welcome: &Welcome) -> io::Result<()> {
+    file()?.write_all_at(&postcard::to_allocvec(welcome).expect("it is plain data"), WORDS_BYTES as u64)
+}
+
+pub(super) fn read_welcome() -> Welcome {
+    let read = || {
+        // An ending process may not be able to map them any more.
+        LazyLock::force(&WORDS);
+        let file = file()?;
+        let mut bytes = vec![0; file.metadata()?.len() as usize - WORDS_BYTES];
+        file.read_exact_at(&mut bytes, WORDS_BYTES as u64)?;
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    };
+    read().unwrap_or_else(|cause| panic!("cannot read the keeper's page: {cause}"))
+}
