@@ -340,13 +340,13 @@ $(NEXTEST):
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast
 
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
-SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-plan)
+SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-agent) | package(shoal-wire) | package(shoal-plan)
 LONG_SIMULATIONS := absences|conformance|crowds|damage|extremes|faults|links|miscarriages|multitudes|overlaps|plans|renewals|retries|roll_calls|spares
 LONG_AGENT_TESTS := budget|delays|finalizing|losses|paused|reach|routes|second_reader|suspensions
 QUICK_JOBS := collectives|communicators|datatypes|errors|examples|fortran|install|interface|messages|objects|reductions|tidal|topologies|uneven|windows
 LONG := binary(endurance) | binary(launcher) | binary(flood) \
 	| binary(sim) & test(/^($(LONG_SIMULATIONS))::/) \
-	| package(shoal-engine) & test(/::tests::($(LONG_AGENT_TESTS))::/) \
+	| package(shoal-agent) & test(/^tests::($(LONG_AGENT_TESTS))::/) \
 	| binary(suite) & not test(/^($(QUICK_JOBS))::/) \
 	| binary(suite) & test(/gibibyte|mebibyte|hundred_thousand|strided_buffer|scattered_buffers|run_ahead|with_one_copy|python_example|wait_out_an_outage/)
 
@@ -394,7 +394,7 @@ mount-tests: all
 		build/prefix/bin/shoal run --layout 2x1 -- build/file-losses $${way}_on_two_mounts || exit; done
 
 large-simulations:
-	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)
+	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --package shoal-agent --lib --tests -- --ignored $(SKIP)
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 # TABLES=small cuts every fixed table of the engine to a few entries. Freed memory is kept, or clearing new pages would take most of the time.

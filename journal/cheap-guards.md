@@ -9,7 +9,7 @@ took 12 ms for it, which is 64 GB/s, although one core alone reads 20 GB/s. So t
 
 ## What was built
 - **A checksum that is fused with the copy** ([crc.rs](../crates/os/src/crc/mod.rs)). It sums the registers that it stores, so a write by another thread cannot slip between check and use.
-- **Checksums are joined by arithmetic** ([wire/crc.rs](../crates/engine/src/wire/crc.rs)). A step compares one sum with the joined guards of its blocks, and gets its frame's checksum from the same pass.
+- **Checksums are joined by arithmetic** ([wire/crc.rs](../crates/wire/src/crc.rs)). A step compares one sum with the joined guards of its blocks, and gets its frame's checksum from the same pass.
   The receiver of a long message joins the checksums of its frames, which the channel has verified, and so reads nothing.
 - **The first pass is made in slices**, with the lock released and a pass of progress between them. What is sent meanwhile needs no check, since the call has not returned.
 - A single copy is checked where it lands, 64 or 128 KiB at a time.

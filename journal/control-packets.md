@@ -40,4 +40,4 @@ Larger jobs were [only simulated](../docs/design/failures.md#200-packets-a-secon
 
 In simulated time, 999 nodes waited for one whose TCP was out, and sent it up to 3,700 packets a second. It took in only 1,500 a second, and lost the rest at random, heartbeats too.
 After outages of 3, 4 and 5 s, no node called a link broken. In one of 16 s all did, as they should. Nobody was ever taken for silent.
-Each answer that gets through ends one node's repeats, so the crowd drains by itself, and nothing was changed. Two large tests in [budget.rs](../crates/engine/src/agent/tests/budget.rs) repeat this.
+Each answer that gets through ends one node's repeats, so the crowd drains by itself, and nothing was changed. Two large tests in [budget.rs](../crates/agent/src/tests/budget.rs) repeat this.

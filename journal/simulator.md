@@ -161,7 +161,7 @@ The old rule of eviction, communicator-evicts, failed 49 of the first 500 seeds 
 Three more patches bring back real bugs of the agent: accepted-without-ledger, ageless-heartbeats and stale-accepts (now no-margin, since
 [the job's votes](bugs/crossed-evictions.md) guard against that by their margin). They
 were found in far longer soaks, and none of these 1,000 seeds shows them. A seed that does would not last, since any change to the
-protocol changes what a seed does. So each has a test in `crates/engine/src/agent/tests/races.rs` that arranges its order of
+protocol changes what a seed does. So each has a test in `crates/agent/src/tests/races.rs` that arranges its order of
 events, and `make planted` turns to those when the soak passes. There is no patch for checksums any more: the transport checks them,
 and its own tests damage payloads.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal_engine::{Agent, AgentConfig, Vitals, describe_packet};
+use shoal_agent::{Agent, AgentConfig, Vitals, describe_packet};
 
 /// The node of each process. The last is a spare.
 const NODE_OF: [u32; 6] = [0, 1, 1, 2, 3, 1];

@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal_engine::wire::Header;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_transport::channel::deframer::{Deframer, Pool};
 use shoal_transport::channel::record::Prefix;
 use shoal_transport::link::Span;
+use shoal_wire::Header;
 use zerocopy::IntoBytes;
 
 #[derive(Arbitrary, Debug)]

@@ -10,7 +10,7 @@ After five tries, all agreements shared 15 messages a second.
 **Fix.** What a turn has for one node shares packets, and the budgets count packets. A ping waits in the same queues, so its answer shows that everything before it has left them.
 At most 256 packets may leave at speed before the next such answer, and from 16 on a repeat waits for it, for up to 2 s.
 
-**Test.** `three_thousand_shrinks_on_a_narrow_link_keep_everybody_and_end_in_time` and the two after it, in crates/engine/src/agent/tests/crowds.rs.
+**Test.** `three_thousand_shrinks_on_a_narrow_link_keep_everybody_and_end_in_time` and the two after it, in crates/agent/src/tests/crowds.rs.
 The cases' shrinks now return after 2 s and 0.8 s (emulated, one run each).
 
 **Cost.** Protocol: a new body, `Bundle`. Where a round trip takes over 30 ms, a proposer of hundreds of nodes sends more slowly: 256 packets for each round trip and tick.

@@ -10,7 +10,7 @@ But a process that never got the communicator cannot close it, and tells only th
 
 **Fix.** The agent keeps one asker from each node that asks.
 
-**Test.** `a_process_is_shown_every_node_that_asks_about_a_collective` in `crates/engine/src/agent/tests/reach.rs`, and the seed in `crates/sim/tests/sim/faults.rs`. Both fail without the fix.
+**Test.** `a_process_is_shown_every_node_that_asks_about_a_collective` in `crates/agent/src/tests/reach.rs`, and the seed in `crates/sim/tests/sim/faults.rs`. Both fail without the fix.
 
 **Cost.** No change of format. In a stalled call, the view changes once more for each neighbour that begins to ask, and lists it.
 A process that lacks the communicator answers all those neighbours and not one, within `INQUIRY_RATE`. Time not measured.

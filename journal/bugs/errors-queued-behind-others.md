@@ -9,7 +9,7 @@ Case: `error_queues_behind_other_notices`.
 **Fix.** A notice goes only among its communicator's nodes, and not back to where it came from. If one of them does not answer for 0.75 s, the whole job carries it round the broken link.
 Beyond the budget, notices go as fast as they are acknowledged. The limit of 4,096 now holds only for the view, and not for passing them on.
 
-**Test.** The first two in crates/engine/src/agent/tests/error_broadcasts.rs. The next two hold what flooding gave for free.
+**Test.** The first two in crates/agent/src/tests/error_broadcasts.rs. The next two hold what flooding gave for free.
 
 **Cost.** Protocol: a notice lists its nodes, and an answer lists the notices that it took. A revocation that must go round a broken link is 0.75 s later. While there are thousands of notices, a node sends more than its budget.
 A node holds up to 65,536 of about 100 bytes, and its view shows 2,048 new ones a second.

@@ -22,7 +22,7 @@ Now a collective's links are probed every 1.5 s. One that used to answer within 
 The repeats to a suspect also slow down only if its silence explains their failing.
 
 Among 256 agents, a link was cut at four points in its period, and a node was cut off 2.4 to 5.5 s later (simulated). If that was the prober or a bystander, the fault was known after at most 9.3 s.
-If it was the link's other end, it was at most 10.3 s. The tests are in [delays.rs](../../crates/engine/src/agent/tests/delays.rs). The cost is up to two more probes of a link that has just stopped answering, and [the shorter period](news-took-six-hops.md).
+If it was the link's other end, it was at most 10.3 s. The tests are in [delays.rs](../../crates/agent/src/tests/delays.rs). The cost is up to two more probes of a link that has just stopped answering, and [the shorter period](news-took-six-hops.md).
 
 Three cases are left, each with a test that is expected to fail.
 

@@ -9,7 +9,7 @@ Case: `error_news_too_large_for_link`.
 **Fix.** Pings and their answers are padded to 160 bytes, which holds a notice or a vote. A node that can send or receive less is silent after 7.2 s.
 A ping for heartbeats carries at most one notice, and so does one that repeats news which went unanswered twice.
 
-**Test.** `a_node_whose_packets_must_be_short_is_silent_unless_its_error_passes` in crates/engine/src/agent/tests/error_broadcasts.rs tries limits from 20 to 390 bytes, each way.
+**Test.** `a_node_whose_packets_must_be_short_is_silent_unless_its_error_passes` in crates/agent/src/tests/error_broadcasts.rs tries limits from 20 to 390 bytes, each way.
 
 **Cost.** Up to 3 KB a second more from each node. Such a node is now left out by a shrink.
 

@@ -10,7 +10,7 @@ And the period of those grew by 25 ms for each node of the job, with no limit.
 
 **Fix.** Packets with an urgent inquiry take turns with the rest. No period is longer than 4 s, which leaves time for one lost packet.
 
-**Test.** The first two in `crates/engine/src/agent/tests/delays.rs`. Both failed before.
+**Test.** The first two in `crates/agent/src/tests/delays.rs`. Both failed before.
 
 **Cost.** A node that all others wait for is sent a quarter of a packet a second by each, which is 250 among 1,000 nodes. It was 40 in all.
 That is calculated, and was not measured on the wire. A node still asks only 20 others a second, so a message's error is late if it waits for more than about 180 nodes.

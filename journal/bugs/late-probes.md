@@ -10,7 +10,7 @@ Cases: `halo_cut_link_found_late`, `transpose_cut_link_found_late`.
 Where the period was cut, the first repeats are slow and the later ones quick. So a node that has lost power is a suspect before hundreds of others repeat their probes at it.
 A broken link still takes 14 tries and 6.5 s. Nothing changes for a node with up to 100 links in a job of up to 100 nodes times interfaces.
 
-**Test.** The two tests of cut links in `crates/engine/src/agent/tests/delays.rs`. Both failed before.
+**Test.** The two tests of cut links in `crates/agent/src/tests/delays.rs`. Both failed before.
 
 **Cost.** The budget grows, only while a call is stalled. A stalled collective makes each node send and get about 205 packets of probes a second on 512 nodes, and 400 on 1,000.
 They were about 40. Those figures are calculated, and were not measured on the wire. In virtual time, `tests/budget.rs` holds each of 1,000 agents to 750 packets a second,

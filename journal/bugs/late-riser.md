@@ -5,7 +5,7 @@
 **Cause,** inferred from that record and then simulated. A node that wakes lists such a process with `WAKING_SILENCE`, 4.3 s, and the others count on by the age of its heartbeat. One that crossed their own suspension
 seems as old as the last one from before it, and `LONGEST_GAP` adds 1.5 s. So a node that had been unheard for about a second makes up the 7.2.
 
-**Test.** `nor_if_that_node_was_also_the_first_to_stop`, in [suspensions.rs](../../crates/engine/src/agent/tests/suspensions.rs). Where the node stops 0.6 s before the others, none of 200 seeds fails. At 0.9 s one does, and at 1.3 s 187 do (simulated).
+**Test.** `nor_if_that_node_was_also_the_first_to_stop`, in [suspensions.rs](../../crates/agent/src/tests/suspensions.rs). Where the node stops 0.6 s before the others, none of 200 seeds fails. At 0.9 s one does, and at 1.3 s 187 do (simulated).
 
 **Fix.** For 2 s after it has woken, a node does not count on from a heartbeat that seems older than its waking (`Membership::silent`). The test fails without that, and passes with it.
 

@@ -6,8 +6,8 @@ Found by a model that wrote none of the code, testing outages. Case: `new_comm_f
 
 **Cause.** A decision needs only its proposer to have heard everybody, so it overtook the heartbeats.
 
-**Fix.** An agent [keeps a decision](../../crates/engine/src/agent/held_news.rs) or a spare's welcome out of its view until it has heard the members, for at most 3 s. That covers every reader of the view, `MPI_Finalize` included.
+**Fix.** An agent [keeps a decision](../../crates/agent/src/held_news.rs) or a spare's welcome out of its view until it has heard the members, for at most 3 s. That covers every reader of the view, `MPI_Finalize` included.
 
-**Test.** `no_rank_sees_the_decision_that_ends_an_outage_beside_the_silence_of_that_outage` in [votes.rs](../../crates/engine/src/agent/tests/votes.rs).
+**Test.** `no_rank_sees_the_decision_that_ends_an_outage_beside_the_silence_of_that_outage` in [votes.rs](../../crates/agent/src/tests/votes.rs).
 
 **Cost.** An agreement that is decided while a member has been quiet for over 5 s returns up to 3 s later.

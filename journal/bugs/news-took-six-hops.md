@@ -6,13 +6,13 @@
 
 **Fix.** Among over 96 nodes, the finder also tells up to 96 all round the ring, and each tells those between. That is two hops. Only a node's first four notices are hurried so.
 
-**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/engine/src/agent/tests/error_broadcasts.rs).
+**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/agent/src/tests/error_broadcasts.rs).
 
 **Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
 
 **What is left.** The run that showed the bug [still took 11.5 s](../ten-seconds.md), on a machine that was not idle. On 260 nodes it took 8.8 s. Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s was late too.
 
-**So a collective's links are now probed every 1.5 s,** and not 2.5. A link is found after 8.2 s at most. `that_leaves_time_to_tell_1000_nodes` in [delays.rs](../../crates/engine/src/agent/tests/delays.rs) and that simulation both failed before.
+**So a collective's links are now probed every 1.5 s,** and not 2.5. A link is found after 8.2 s at most. `that_leaves_time_to_tell_1000_nodes` in [delays.rs](../../crates/agent/src/tests/delays.rs) and that simulation both failed before.
 No timeout is shorter, and a link still gets 14 tries. Nothing changes for messages, or for a collective on up to 120 nodes with one interface.
 The cost, while a collective is stalled among 1,000 nodes, is 770 packets a second for each node where it was 510 (simulated). The simulator's oracle now allows 2/3 of a packet for each node beyond 160, and not 256.
 

@@ -16,7 +16,7 @@ It asked about further collectives by the channels, but a process that computes 
 What a process has beyond that goes [by the channels](../../crates/engine/src/fault/overflow.rs), once, and stands until it is taken back.
 One inquiry by the agents names all who have such mail. That replaces the separate question about collectives, and the turns.
 
-**Test.** [reach.rs](../../crates/engine/src/agent/tests/reach.rs), and two tests in [many_stalls.rs](../../crates/sim/tests/sim/many_stalls.rs). They failed before.
+**Test.** [reach.rs](../../crates/agent/src/tests/reach.rs), and two tests in [many_stalls.rs](../../crates/sim/tests/sim/many_stalls.rs). They failed before.
 
 **Cost.** One more kind of frame, and one more topic of inquiries. The overflow can open connections to peers that never send.
 Packets a second at the one node of 1,000 that all others wait for, in its busiest 5 s (simulated):

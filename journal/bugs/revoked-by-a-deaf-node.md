@@ -8,7 +8,7 @@ At first the oracle was made to excuse both. That was no fix, and is undone.
 
 **Cause.** No notice was taken from a node that had been unheard for 5 s, and none was sent to a silent one. Both rules are for accusations, which a revocation is not.
 
-**Fix.** A revocation is taken from any node, and is repeated to the neighbours that are not heard ([notices.rs](../../crates/engine/src/agent/error_broadcasts.rs)).
+**Fix.** A revocation is taken from any node, and is repeated to the neighbours that are not heard ([notices.rs](../../crates/agent/src/error_broadcasts.rs)).
 It carries the first failure that its author knew of, which on a deaf node is that a healthy rank is silent. Whoever hears that rank blames the deaf one instead.
 
 **Test.** The seeds and the last three tests in `crates/sim/tests/sim/faults.rs`. All fail without the fix.

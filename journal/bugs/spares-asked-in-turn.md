@@ -8,7 +8,7 @@ Cases: none. The promises used to list it among their limits.
 
 **Fix.** The lowest nodes that should have enough are asked at once. While one keeps a rebuild waiting, the later ones are hailed every 3 s.
 
-**Test.** `a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn` in crates/engine/src/agent/tests/delays.rs, and the first two in second_reader.rs beside it.
+**Test.** `a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn` in crates/agent/src/tests/delays.rs, and the first two in second_reader.rs beside it.
 
 **Cost.** While it waits, a packet to each node of spares every 3 s. Rebuilds that compete may reserve spares that they then release.
 

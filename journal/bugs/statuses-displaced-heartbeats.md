@@ -10,7 +10,7 @@ Case: `finalizing_ranks_silence_healthy_nodes`.
 A status stays the same while time merely passes, so it has to reach each node only once, and a ping asks for those that are lacking.
 Nobody counts on from a silence that a newer version may have taken back. Otherwise a late status would blame a process that had woken.
 
-**Test.** In crates/engine/src/agent/tests: `when_every_other_rank_has_finalized` in finalizing.rs, and all three in paused.rs.
+**Test.** In crates/agent/src/tests: `when_every_other_rank_has_finalized` in finalizing.rs, and all three in paused.rs.
 
 **Cost.** `Ping`, `Pong` and the agent's saved state have a new format. While hundreds of nodes have new statuses, each sends up to 50 more packets a second.
 An answer is no longer cut, so it takes a packet or two more where most of 1,000 nodes have long been silent or have often changed their statuses.

@@ -21,7 +21,7 @@ In simulation that also came to a job that was suspended again 0.1 s after it ha
    A silence that was listed as soon as it was due gets no grace. Not to count on at all was tried first, and put a real error off to 11.8 s.
 
 **Tests.** `a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival`, in [letter_tests.rs](../../crates/transport/src/control/letter_tests.rs).
-In [suspensions.rs](../../crates/engine/src/agent/tests/suspensions.rs): `the_halves_of_a_job_may_take_turns`, `also_turns_of_two_seconds`, `a_job_may_be_suspended_again_just_after_it_has_resumed`, and for the bound on the grace `but_two_pauses_do_not_put_off_an_error`.
+In [suspensions.rs](../../crates/agent/src/tests/suspensions.rs): `the_halves_of_a_job_may_take_turns`, `also_turns_of_two_seconds`, `a_job_may_be_suspended_again_just_after_it_has_resumed`, and for the bound on the grace `but_two_pauses_do_not_put_off_an_error`.
 
 | Simulated runs with a false alarm | Before | After |
 |---|--:|--:|

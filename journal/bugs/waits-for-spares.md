@@ -10,7 +10,7 @@ and the spares that it had reserved lapsed after 15 s and went to the rival.
 **Fix.** While it waits it renews what it holds. After a second it also hails all later nodes of spares, which starts their deadlines and reserves nothing.
 A deadline runs on when the number of spares that are wanted changes. Spares are still reserved in ascending order.
 
-**Test.** The last two in `crates/engine/src/agent/tests/delays.rs`. Both failed before.
+**Test.** The last two in `crates/agent/src/tests/delays.rs`. Both failed before.
 
 **Cost.** A new message, `Hail`: one exchange with each node of spares in a rebuild that has waited for a second. A rival now waits for a held spare until
 its holder has decided, and not just until it lapses. Speed was not measured.

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_agent::control::Phase;
 use shoal_plan::{Machine, Rank};
+use shoal_wire::{
+    Buffer, Cause, CommId, Envelope, Fabric, FailedCreate, Failure, Process, Purpose, Signature, Sources, Tag,
+};
 
-use crate::agent::control::Phase;
 use crate::comm::Comm;
 use crate::comm::active::ActiveComms;
-use crate::comm::create::failed::{FailedCreate, NewComms};
+use crate::comm::create::failed::NewComms;
 use crate::comm::create::generations::Generations;
 use crate::comm::create::{Continuation, PendingCreate};
-use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Overflow, Spares, Unclaimed};
 use crate::inbound::Premature;
 use crate::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
@@ -23,8 +25,7 @@ use crate::parting::MovedOutput;
 use crate::task::{CreateQueries, InvalidCreates, RollCalls, Task};
 use crate::worker::Worker;
 use crate::{
-    AsyncEvent, Buffer, Claim, CommId, Envelope, Error, Fabric, Group, Invocation, JobConfig, Missed,
-    Outcome, Process, Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
+    AsyncEvent, Claim, Error, Group, Invocation, JobConfig, Missed, Outcome, Request, SendMode, Upcall,
 };
 
 /// The guards that a collective which has started still lacks.

@@ -1,13 +1,14 @@
-//! What went wrong: as members tell each other, and as the caller is told.
+//! What went wrong: as the caller is told.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::limits::SILENCE;
+use shoal_wire::{Cause, Envelope, Failure, Process};
 
-use crate::limits::{ERROR_CHARACTERS, SILENCE};
-use crate::wire::signature::Signature;
-use crate::{Envelope, Group, JobConfig, Process};
+use crate::limits::ERROR_CHARACTERS;
+use crate::{Group, JobConfig};
 
 /// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,7 +90,7 @@ impl Error {
             name_of(config, sender, group.process(sender))
         );
         let failure = Failure { cause: Cause::InvalidArgument, culprit: sender, witness: receiver };
-        Complaint { kind: ErrorKind::Damaged, reason, finding: Some(failure.found_among(group)) }
+        Complaint { kind: ErrorKind::Damaged, reason, finding: Some(Finding::among(group, failure)) }
             .into_error(&format!("receive from rank {sender}"))
     }
 
@@ -141,14 +142,6 @@ impl Error {
     }
 }
 
-/// What `witness` found wrong with `culprit`. They are the same rank where it speaks of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Failure {
-    pub cause: Cause,
-    pub culprit: Rank,
-    pub witness: Rank,
-}
-
 /// A failure as it is passed on outside the communicator that it was found in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Finding {
@@ -158,100 +151,19 @@ pub(crate) struct Finding {
     ranks: [Rank; 2],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Cause {
-    /// The culprit's own node has confirmed its death.
-    Dead,
-    /// Only an accusation: the fault may as well be the witness's.
-    Silent {
-        whole_node: bool,
-    },
-    LeftOut,
-    NoMajority,
-    /// An agreement has failed for the culprit, which may call it again.
-    NoQuorum,
-    Departed,
-    /// The culprit is running its exit handlers, and has given up what it had pending.
-    Exited,
-    /// The culprit never got the communicator. Its error blamed a process that may be no member.
-    Unmade {
-        blamed: Option<Process>,
-    },
-    LinkDown,
-    Damaged,
-    Mismatch {
-        culprits: Signature,
-        witnesses: Signature,
-    },
-    /// What the culprit's node sends is not what the witness's expects.
-    Counts,
-    /// The culprit's node sends data to the receiver's, which expects none, or the reverse. There is no receiver if that
-    /// holds for several pairs of nodes, which then cannot be named.
-    Unbalanced {
-        receiver: Option<Process>,
-    },
-    /// The culprit's message in an exchange did not fit the witness's buffer.
-    Length {
-        expected_bytes: usize,
-        is_longer: bool,
-    },
-    /// The culprit's message in an exchange came from another kind of call.
-    OtherExchange,
-    OtherGroup,
-    /// What the culprit asks of a new communicator does not fit what the witness does.
-    OtherArguments,
-    /// The two wait for each other in different calls that make a communicator.
-    Crossed,
-    InvalidArgument,
-    Late,
-    /// The witness has waited too long for a message to or from the culprit, or if that is itself, for any.
-    Overdue,
-    Revoked,
-    Exhausted,
-    Unreadable,
-    /// The call's plan has more rounds than a counter can count.
-    TooManyRounds,
-    /// What the culprit gave to a collective no longer fits its [guards](crate::coll::buffer_guard).
-    Changed,
-    /// The buffer of the culprit's put no longer fitted its guard.
-    ChangedPut,
-    FreedInEpoch,
-    /// The witness waits for a lock of the culprit's, which can never give it up before the witness has gone on.
-    LockCycle,
-    /// The culprit's one-sided call reached outside the witness's part of a window.
-    OutsideWindow,
-}
-
-impl Cause {
-    pub fn breaks_link(self) -> bool {
-        matches!(self, Self::LinkDown | Self::Damaged)
-    }
-
-    /// Whether point-to-point messages may have been lost to it.
-    pub fn loses_messages(self) -> bool {
-        matches!(self, Self::Dead | Self::Silent { .. } | Self::LeftOut | Self::LinkDown | Self::Damaged)
-    }
-}
-
 fn name_of(config: &JobConfig, rank: Rank, process: Process) -> String {
     let alias = if process == rank { String::new() } else { format!(" (process {process})") };
     format!("rank {rank}{alias} on node {}", config.node_names[config.nodes.at(process)])
 }
 
-impl Failure {
-    pub fn fits(&self, size: usize) -> bool {
-        self.culprit < size && self.witness < size
-    }
-
-    /// Makes a finding of a failure whose ranks are those of `group`.
-    pub fn found_among(self, group: &Group) -> Finding {
-        let ranks = [self.culprit, self.witness];
-        let [culprit, witness] = ranks.map(|rank| group.process(rank));
-        Finding { failure: Self { culprit, witness, ..self }, ranks }
-    }
-}
-
 impl Finding {
+    /// Makes a finding of a failure whose ranks are those of `group`.
+    pub fn among(group: &Group, failure: Failure) -> Self {
+        let ranks = [failure.culprit, failure.witness];
+        let [culprit, witness] = ranks.map(|rank| group.process(rank));
+        Self { failure: Failure { culprit, witness, ..failure }, ranks }
+    }
+
     /// The error that this process returns from `call`.
     pub fn to_error(self, config: &JobConfig, call: &str) -> Error {
         let Self { failure, ranks } = self;

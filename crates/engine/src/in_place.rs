@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use shoal_plan::Lane;
+use shoal_wire::{At, Fabric, Header, Process, Transfer};
 
-use crate::wire::Header;
+use crate::Request;
 use crate::worker::Worker;
-use crate::{At, Fabric, Process, Request, Transfer};
 
 /// For how long the payload of a frame stays as it is.
 pub(crate) enum Lifetime<'a, M> {

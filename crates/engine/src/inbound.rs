@@ -2,11 +2,13 @@
 //! process, stops here.
 
 use shoal_plan::Lane;
+use shoal_wire::{
+    At, Buffer, CommId, Event, Fabric, FaultFrame, Frame, FromSender, Header, Process, Sources, Transfer,
+};
 
+use crate::Engine;
 use crate::comm::create::PendingCreate;
 use crate::fault::Answer;
-use crate::wire::{FaultFrame, Frame, FromSender, Header};
-use crate::{At, Buffer, CommId, Engine, Event, Fabric, Process, Sources, Transfer};
 
 /// A frame for a communicator that this process has not finished making.
 pub(crate) struct Premature<M> {
@@ -103,7 +105,7 @@ impl<F: Fabric> Engine<F> {
 
     #[inline(always)]
     fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Region>) {
-        let id = CommId(header.comm);
+        let id = CommId::from_bits(header.comm);
         let Some(comm) = self.comms.get_mut(&id) else {
             if id == CommId::NONE {
                 self.take_answer(from, lane, header, payload);

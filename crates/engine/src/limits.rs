@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-/// The size of a fixed table. The simulator can be built with the small one, so that a short run fills it.
-pub(crate) const fn table(usual: usize, small: usize) -> usize {
-    if cfg!(feature = "small-tables") { small } else { usual }
-}
+use shoal_wire::limits::table;
 
 // Collectives.
 
@@ -97,12 +94,6 @@ pub(crate) const ENCLOSING_RANKS: usize = table(40_000, 12);
 /// time.
 pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
 pub(crate) const CHUNK_CELLS: usize = table(256, 2);
-/// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
-pub(crate) const OPEN_ENTRIES: usize = table(1792, 3);
-/// How many unpacked records are found without hashing.
-pub(crate) const RECENT_ENTRIES: usize = table(32, 2);
-/// How many neighbouring peers' records are packed together: one for each bit of a word.
-pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
 /// With this many unexpected messages in a tree, each sender gets a hole for one. Holes are allocated [`BLOCK_HOLES`]
 /// at a time.
 pub(crate) const LOOSE_MESSAGES: usize = table(512, 2);
@@ -156,20 +147,10 @@ pub(crate) const POOLED_BYTES: usize = 2 * UNEXPECTED_BYTES;
 /// Each idle buffer, however small, may keep one more page of the heap in use.
 pub const PINNED_BYTES: usize = 4 << 10;
 
-// Failures. The agent's own timers are in agent/limits.rs.
+// Failures. The agent has its own timers, and those that both need are in `shoal_wire::limits`.
 
-/// How long a process or a node may give no sign of life. Counted from the fault, it leaves over two seconds of the
-/// promised ten for a second fault that holds up the news.
-pub const SILENCE: Duration = Duration::from_millis(7200);
-/// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
-/// is the better explanation where both apply.
-pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
 /// A stalled collective on up to so many nodes has all links between them tested. On more, it has a ring of them.
 pub(crate) const FULLY_TESTED_NODES: usize = 9;
-/// How often each process shows its node that it is running.
-pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
-/// How long the process that runs a node's agent may fail to do so before another takes over.
-pub const LEASE: Duration = Duration::from_secs(1);
 /// How often a process looks at its waits. One that spans two beats is held against the agent's view.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
 /// With this many requests pending, a slow beat puts off the next. With fewer, it was slow for want of a core, and must

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::error::{Cause, Failure};
-use crate::{CommId, Error, ErrorKind, PeerMap, Process};
+use shoal_wire::{Cause, CommId, Failure, PeerMap, Process};
+
+use crate::{Error, ErrorKind};
 
 /// Why the program cannot wait for a request, and so never sees its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

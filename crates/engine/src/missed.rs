@@ -3,8 +3,10 @@
 //! Each must use up its place among the communicator's calls. If the communicator is still being made, that happens as
 //! soon as it exists, whether or not the program has collected it.
 
+use shoal_wire::{CommId, Fabric};
+
 use crate::comm::CommState;
-use crate::{CommId, Engine, Fabric, Outcome, Request};
+use crate::{Engine, Outcome, Request};
 
 /// The kind of such a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

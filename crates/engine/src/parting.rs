@@ -1,10 +1,10 @@
 //! What becomes of unfinished requests when a process parts from a communicator, or from the job.
 
 use rustc_hash::FxHashSet;
+use shoal_wire::{Cause, CommId, Fabric};
 
-use crate::error::Cause;
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric, Invocation, Outcome, Request};
+use crate::{Engine, Invocation, Outcome, Request};
 
 /// One member's part in finding out whether a communicator's messages have gone as far as they can.
 #[derive(Clone, Copy, Debug)]

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Envelope, Process};
 
 use crate::losses::{Losses, Unattended};
-use crate::{CommId, Envelope, Error, ErrorKind, Process};
+use crate::{Error, ErrorKind};
 
 /// A handle to an operation, whose result is collected once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -6,20 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_agent::control::{ErrorBroadcast, Report, SortedIndex, View, encode};
 use shoal_plan::{Lane, Machine, Node, Rank, RankMap};
+use shoal_wire::{At, Buffer, CommId, Event, Fabric, Header, Process, RangeSet};
 
-use crate::agent::control::{ErrorBroadcast, Report, SortedIndex, View, encode};
 use crate::coll::LargeLanes;
 use crate::coll::single_copy::SingleCopy;
-use crate::fault::Outages;
-use crate::fault::{Answer, DeadlockProbes, MessageDeadlines, Revocations};
+use crate::fault::{Answer, DeadlockProbes, MessageDeadlines, Outages, Revocations};
 use crate::in_place::InPlace;
 use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
 use crate::pacing::Pacing;
-use crate::range_set::RangeSet;
 use crate::request::Requests;
-use crate::wire::Header;
-use crate::{At, Buffer, CommId, Event, Fabric, Group, Lifetime, Observation, Process, Request, Upcall};
+use crate::{Group, Lifetime, Observation, Request, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]

@@ -3,7 +3,8 @@
 #[path = "flood/post.rs"]
 mod post;
 
-use shoal_engine::{Buffer, CommId, Engine, Outcome, Request, SendMode, Sources};
+use shoal_engine::{Engine, Outcome, Request, SendMode};
+use shoal_wire::{Buffer, CommId, Sources};
 
 use self::post::{Memory, Post, config, memory};
 

@@ -3,8 +3,9 @@
 #[path = "flood/post.rs"]
 mod post;
 
-use shoal_engine::{CommId, Counter, Engine, Invocation, Request, Sources};
+use shoal_engine::{Engine, Invocation, Request};
 use shoal_plan::Call;
+use shoal_wire::{CommId, Counter, Sources};
 
 use self::post::{Post, config};
 

@@ -2,21 +2,19 @@
 //!
 //! `cargo run --release --example links`
 
-use std::io;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU64;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, EmulatedNetwork};
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process, Sources};
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_transport::net::{Endpoint, Network, NetworkSetup};
+use shoal_wire::{At, Event, Header, Process, Sources};
 
 const ROUND_TRIPS: usize = 20_000;
 const STREAM_BYTES: usize = 64 << 20;

@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::Envelope;
+use shoal_wire::Envelope;
 
 use crate::Failure;
 

@@ -31,10 +31,11 @@ pub mod progress;
 pub mod raw;
 mod shm;
 
-pub use shoal_engine::{Backlog, Envelope, Error as Failure, ErrorKind as FailureKind};
+pub use shoal_engine::{Backlog, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
 pub use shoal_transport::{control, directory, emulation};
+pub use shoal_wire::Envelope;
 
 pub use crate::api::{
     Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, Shipment, init,

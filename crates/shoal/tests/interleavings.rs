@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use loom::cell::UnsafeCell;
 use loom::sync::atomic::{AtomicU64, fence};
 use loom::thread;
-use shoal_engine::wire::Header;
+use shoal_wire::Header;
 
 use self::node_memory::NodeMemory;
 use self::ring::{Place, Reader, Writer};

@@ -33,7 +33,7 @@ soak() {
 }
 
 races() {
-    "${CARGO:-cargo}" test --locked -p shoal-engine --lib -- agent::tests::races agent::tests::votes >> "$scratch/$1.log" 2>&1
+    "${CARGO:-cargo}" test --locked -p shoal-agent --lib -- tests::races tests::votes >> "$scratch/$1.log" 2>&1
 }
 
 build

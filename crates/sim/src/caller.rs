@@ -9,11 +9,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_engine::{
-    Buffer, CommId, Engine, Error, Group, Invocation, Outcome, Process, Request, SendMode, Sources, Tag,
-    UserFunction,
-};
+use shoal_engine::{Engine, Error, Group, Invocation, Outcome, Request, SendMode, UserFunction};
 use shoal_plan::{Call, Collective, Rank};
+use shoal_wire::{Buffer, CommId, Process, Sources, Tag};
 
 use crate::fabric::{Memory, Port, World};
 use crate::reference::Operator;

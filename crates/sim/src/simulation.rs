@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shoal_engine::{Admission, AsyncEvent, Engine, Group, JobConfig, Newcomer, Process, Sources, Transport};
+use shoal_agent::{Admission, Newcomer};
+use shoal_engine::{AsyncEvent, Engine, Group, JobConfig};
 use shoal_plan::{Layout, Machine};
 use shoal_transport::directory::{Arrival, Node, Vacancies};
+use shoal_wire::{Process, Sources, Transport};
 
 use crate::caller::Caller;
 use crate::fabric::{

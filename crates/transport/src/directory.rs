@@ -9,8 +9,8 @@ use hmac::{Hmac, KeyInit, Mac};
 use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use shoal_engine::Process;
 use shoal_os::Region;
+use shoal_wire::Process;
 use socket2::{Domain, Socket, Type};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 

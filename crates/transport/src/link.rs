@@ -4,9 +4,9 @@ use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 /// How much an initiator writes, and a listener reads, before the listener [identifies](Link::identify) a
 /// stream.

@@ -6,10 +6,11 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_wire::{
+    At, Control, Counter, Event, ExposedBuffer, Header, Process, SharedMemory, Sources, Transport,
+};
 
 /// Only a size, since no decision depends on data. Every access is checked against it.
 #[derive(Clone, Copy)]
@@ -74,7 +75,7 @@ impl Port {
     }
 }
 
-impl shoal_engine::Memory for Port {
+impl shoal_wire::Memory for Port {
     type Region = Memory;
     type Operator = ();
 
@@ -109,7 +110,7 @@ impl shoal_engine::Memory for Port {
         0
     }
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         tidy,
         copy_uncached,
         store_fence,
@@ -154,7 +155,7 @@ impl SharedMemory for Port {
         bytes.is_multiple_of(2)
     }
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         map_segment,
         lease_staging,
         end_lease,
@@ -191,7 +192,7 @@ impl Transport<Memory> for Port {
         false
     }
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         send_in_place,
         takes_zero_copy,
         release,
@@ -217,5 +218,5 @@ impl Control for Port {
         self.report = Some(bytes.to_vec());
     }
 
-    shoal_engine::plain_answers!(introduce, has_other_callers);
+    shoal_wire::plain_answers!(introduce, has_other_callers);
 }

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal_engine::{
-    Agent, AgentConfig, Buffer, Engine, Event, Invocation, JobConfig, Process, SendMode, Sources, Vitals,
-};
+use shoal_agent::{Agent, AgentConfig, Vitals};
+use shoal_engine::{Engine, Invocation, JobConfig, SendMode};
 use shoal_plan::{Call, Collective, Machine, Reduction};
+use shoal_wire::{Buffer, Event, Process, Sources};
 use zerocopy::IntoBytes;
 
 use self::fabric::{Content, Memory, Packet, Port, World};

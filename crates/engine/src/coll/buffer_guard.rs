@@ -12,10 +12,10 @@
 
 use std::ops::Range;
 
+use shoal_wire::{At, Buffer, ChecksumJoiner, Fabric, join_checksums};
+
 use crate::limits::GUARDED_BLOCK_BYTES;
-use crate::wire::{ChecksumJoiner, join_checksums};
 use crate::worker::Worker;
-use crate::{At, Buffer, Fabric};
 
 const GUARD_BYTES: usize = size_of::<u32>();
 

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_plan::limits::MARK_BITS;
-use shoal_plan::limits::{STAMP_BYTES, ZERO_COPY_BYTES, counter_offset, exposed_buffer_offset};
+use shoal_plan::limits::{MARK_BITS, STAMP_BYTES, ZERO_COPY_BYTES, counter_offset, exposed_buffer_offset};
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, Step, Strand};
+use shoal_wire::{At, Buffer, Cause, CollFrame, Counter, Fabric, Failure, Frame, Header, Signature, Staging};
 
 use super::buffer_guard::{BufferGuards, Excerpt};
 use super::receives::{Envelope, Receive, Receives};
@@ -14,15 +14,12 @@ use super::short_path::needed_steps;
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::{Payload, PeerTable};
-use crate::error::{Cause, Failure};
 use crate::limits::{
     FETCHED_BYTES, FRAME_BYTES, POSTED_RECEIVE_BYTES, SLICE_BYTES, TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
 };
 use crate::pacing::Stage;
-use crate::wire::signature::Signature;
-use crate::wire::{CollFrame, Frame, Header};
 use crate::worker::Worker;
-use crate::{At, Buffer, Counter, Fabric, Lifetime, Request, Staging};
+use crate::{Lifetime, Request};
 
 /// A frame that came before its `PostReceive`.
 pub(super) struct Unexpected<M> {

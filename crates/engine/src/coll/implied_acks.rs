@@ -5,13 +5,11 @@
 //! otherwise have to ask for that news. See journal/free-receivers.md.
 
 use shoal_plan::Step;
+use shoal_wire::{CollFrame, Fabric, Frame, Header, Signature};
 
 use super::executor::RunningPlan;
-use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::IMPLIED_ACK_CALLS;
-use crate::wire::signature::Signature;
-use crate::wire::{CollFrame, Frame, Header};
 
 /// What a small lane remembers of the calls that have succeeded on it.
 #[derive(Default)]

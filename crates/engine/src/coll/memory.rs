@@ -1,5 +1,5 @@
 //! The memory that a lane's plans run in: two halves of the communicator's shared segment, and private scratch.
-//! A call that needs much staging [leases](crate::SharedMemory::lease_staging) it from the node, and only its counters are in the half.
+//! A call that needs much staging [leases](shoal_wire::SharedMemory::lease_staging) it from the node, and only its counters are in the half.
 //!
 //! A segment is vast, and a job may have thousands. So a lane maps only as much of a half as its plans claim, when they
 //! first do. It keeps that for the next call, but of the lanes that hold much, only those that ran last. Unmapping
@@ -10,9 +10,10 @@ use std::io;
 
 use shoal_plan::Lane;
 use shoal_plan::limits::{SHARED_BYTES, staging_note_offset, staging_offset};
+use shoal_wire::{At, CommId, Fabric, Mapped, Staging, StagingClaim};
 
+use crate::Engine;
 use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
-use crate::{At, CommId, Engine, Fabric, Mapped, Staging, StagingClaim};
 
 /// Two halves for each lane.
 pub(crate) const SEGMENT_BYTES: usize = 4 * SHARED_BYTES;
@@ -234,7 +235,7 @@ mod tests {
     /// How many lanes lose their memory while these communicators each make a call.
     fn unmapped(lanes: &mut LargeLanes, comms: std::ops::Range<usize>) -> usize {
         let call = |comm: usize| {
-            lanes.note_use(CommId(comm as u64), Lane::Bulk);
+            lanes.note_use(CommId::from_bits(comm as u64), Lane::Bulk);
             std::iter::from_fn(|| lanes.take_stale()).count()
         };
         comms.map(call).sum()

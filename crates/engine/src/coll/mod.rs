@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Rank, Space};
+use shoal_wire::{At, Cause, CommId, Fabric, Failure, Memory, Signature};
 
 use self::buffer_guard::BufferGuards;
 use self::executor::{Context, RunningPlan, Spaces, Unexpected};
@@ -32,12 +33,10 @@ pub use self::short_path::Awaited;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
-use crate::error::{Cause, Failure};
 use crate::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
 use crate::pacing::Stage;
-use crate::wire::signature::Signature;
 use crate::worker::Worker;
-use crate::{At, CommId, Fabric, Memory, Observation, Outcome, Request};
+use crate::{Observation, Outcome, Request};
 
 pub(crate) type OperatorOf<F> = Operator<<F as Memory>::Operator, <F as Memory>::Region>;
 

@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use shoal_wire::{CommId, Fabric, Signature};
+
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric, Request, Signature};
+use crate::{Engine, Request};
 
 /// Something that the engine has done.
 #[derive(Clone, Debug)]

@@ -7,13 +7,13 @@ use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
 use shoal_plan::{Call, Chooser};
+use shoal_wire::{Fabric, Signature};
 
 use super::executor::RunningPlan;
+use crate::Observation;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{CACHED_PLAN_BYTES, CACHED_PLANS};
-use crate::wire::signature::Signature;
 use crate::worker::Worker;
-use crate::{Fabric, Observation};
 
 struct Kept<M> {
     call: Call,
@@ -181,9 +181,10 @@ mod tests {
     use std::sync::Arc;
 
     use shoal_plan::{Collective, Machine, Reduction};
+    use shoal_wire::CommId;
 
     use super::*;
-    use crate::{CommId, Group};
+    use crate::Group;
 
     /// 513 uneven nodes, with 3,591 ranks placed at random.
     fn scattered(rank: usize) -> PeerTable {

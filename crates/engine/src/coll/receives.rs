@@ -3,9 +3,7 @@
 use std::collections::VecDeque;
 
 use shoal_plan::{BufferOffset, Rank};
-
-use crate::error::Cause;
-use crate::wire::signature::Signature;
+use shoal_wire::{Cause, Signature};
 
 /// Says which message a frame is part of.
 #[derive(Clone, Copy)]

@@ -11,6 +11,7 @@
 
 use shoal_plan::limits::counter_offset;
 use shoal_plan::{BufferOffset, Collective, Lane, Space, Step};
+use shoal_wire::{At, CollFrame, CommId, Counter, Event, Fabric, Frame, Signature, Sources};
 
 use super::executor::{RunningPlan, StrandState, Unexpected, counter_value};
 use super::memory::LaneMemory;
@@ -19,10 +20,8 @@ use super::{Collectives, Current, Envelope, Guard, Invocation, Operator, Pending
 use crate::comm::Comm;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{FRAME_BYTES, OWN_STAGING_BYTES};
-use crate::wire::signature::Signature;
-use crate::wire::{CollFrame, Frame};
 use crate::worker::Worker;
-use crate::{At, CommId, Counter, Engine, Event, Fabric, Request, Sources};
+use crate::{Engine, Request};
 
 /// What a call on the short path waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -17,15 +17,14 @@ use std::ops::Range;
 
 use shoal_plan::limits::COUNTER_BYTES;
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{At, Buffer, Cause, CollFrame, Counter, ExposedBuffer, Fabric, Frame, Process};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use crate::Request;
 use crate::coll::buffer_guard::{self, BufferGuards};
 use crate::comm::peer_table::PeerTable;
-use crate::error::Cause;
 use crate::limits::{DIRECTLY_CHECKED_BYTES, GUARDED_BLOCK_BYTES, PACKED_EXPOSED_BUFFER_BYTES};
-use crate::wire::{CollFrame, Frame};
 use crate::worker::Worker;
-use crate::{At, Buffer, Counter, ExposedBuffer, Fabric, Process, Request};
 
 /// A posting's counter is odd while it is up.
 fn is_up(posting: Counter) -> bool {

@@ -8,8 +8,10 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use shoal_wire::{At, Buffer, Fabric};
+
+use crate::Request;
 use crate::worker::Worker;
-use crate::{At, Buffer, Fabric, Request};
 
 /// How a reduction's elements combine.
 #[derive(Clone, Debug)]

@@ -5,14 +5,14 @@
 use std::sync::Arc;
 
 use shoal_plan::{Call, Collective, CountExchange, Layout};
+use shoal_wire::{At, Cause, Fabric, Failure};
 use zerocopy::IntoBytes;
 
 use super::executor::RunningPlan;
+use crate::Invocation;
 use crate::comm::peer_table::PeerTable;
-use crate::error::{Cause, Failure};
 use crate::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, vector_plans};
 use crate::worker::Worker;
-use crate::{At, Fabric, Invocation};
 
 /// What a kept plan holds for each count, about: the count itself, and where its block lies.
 const WORDS_PER_COUNT: usize = 4;

@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Lane;
+use shoal_wire::{CommId, Fabric};
 
 use crate::comm::Comm;
 use crate::limits::{ACTIVE_COMMS, FRUITLESS_PASSES};
 use crate::worker::Worker;
-use crate::{CommId, Fabric};
 
 type Comms<F> = FxHashMap<CommId, Box<Comm<F>>>;
 

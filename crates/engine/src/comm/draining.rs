@@ -5,10 +5,11 @@
 //! [stalemate](crate::fault::stalemate).
 
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Fabric};
 
 use super::Comm;
+use crate::Request;
 use crate::worker::Worker;
-use crate::{CommId, Fabric, Request};
 
 impl<F: Fabric> Comm<F> {
     fn frames(&self) -> u64 {

@@ -1,87 +1,10 @@
-//! Groups, which are ordered sets of processes, and the ids of communicators.
+//! Groups, which are ordered sets of processes.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use serde::{Deserialize, Serialize};
 use shoal_plan::{Layout, Rank, RankMap};
-
-use crate::Process;
-use crate::range_set::RangeSet;
-
-/// The context id of one incarnation of one communicator, which every frame carries. A rebuilt communicator has a new
-/// one.
-///
-/// It is a hash of the communicator's ancestry, so members arrive at it without talking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CommId(pub(crate) u64);
-
-impl CommId {
-    /// What a frame that belongs to no communicator carries.
-    pub(crate) const NONE: Self = Self(0);
-    /// The first communicator of all processes but the spares.
-    pub const WORLD: Self = Self(1);
-    /// A process by itself.
-    pub const ALONE: Self = Self(2);
-    /// Every process, spares included. It meets only to start and to finalize.
-    pub const JOB: Self = Self(3);
-    /// The id of the stall queries that go by the channels. No communicator has it.
-    pub const STALL_QUERIES: Self = Self(4);
-    /// The id of the frames in which a transport forwards other frames. The engine never sees one.
-    pub const ENVELOPES: Self = Self(u64::MAX);
-
-    /// The id as one word.
-    #[inline]
-    pub fn to_bits(self) -> u64 {
-        self.0
-    }
-
-    /// The reverse of [`to_bits`](Self::to_bits).
-    pub fn from_bits(bits: u64) -> Self {
-        Self(bits)
-    }
-
-    pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
-        Self(digest(self.0, lineage))
-    }
-
-    /// The communicator that the agreement with this number makes.
-    pub(crate) fn successor(self, number: u64) -> Self {
-        self.child([BY_AGREEMENT, number])
-    }
-
-    /// The communicator of the group of this intercommunicator that starts at rank `first`. Only whether that is 0
-    /// matters.
-    pub(crate) fn side(self, first: Rank) -> Self {
-        Self(self.0.wrapping_add((1 + u64::from(first > 0)) << SERIAL_BITS))
-    }
-
-    /// An intercommunicator's id. Its two groups have no call in common to derive one from, so a leader has picked
-    /// `name`.
-    pub(crate) fn named(name: u64) -> Self {
-        Self::JOB.child([BY_NAME, name])
-    }
-}
-
-/// The communicators of [one call](crate::comm::create::failed::Origin::name) differ in so many low bits. The next two
-/// tell an intercommunicator's groups apart.
-pub(crate) const SERIAL_BITS: u32 = 38;
-
-// In an id's ancestry, these take the place of a collective's number.
-const BY_AGREEMENT: u64 = u64::MAX;
-const BY_NAME: u64 = u64::MAX - 2;
-
-fn digest(seed: u64, words: impl IntoIterator<Item = u64>) -> u64 {
-    words.into_iter().fold(seed, |hash, word| scramble(scramble(hash) ^ word))
-}
-
-/// The finaliser of SplitMix64.
-fn scramble(word: u64) -> u64 {
-    let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ word >> 31
-}
+use shoal_wire::{Process, RangeSet, digest_words};
 
 /// An ordered set of processes: a communicator's members, by rank.
 ///
@@ -155,7 +78,7 @@ impl Group {
     }
 
     pub(crate) fn digest(&self, seed: u64) -> u64 {
-        digest(seed, self.processes().chain([self.boundary]).map(|word| word as u64))
+        digest_words(seed, self.processes().chain([self.boundary]).map(|word| word as u64))
     }
 
     /// The number of ranks.
@@ -188,7 +111,7 @@ impl Group {
         self.sorted.search(0..self.size(), process).map(|index| self.ranks.at(index))
     }
 
-    /// Each member's [sorted index](crate::agent::control::SortedIndex) among `everybody`.
+    /// Each member's [sorted index](shoal_agent::control::SortedIndex) among `everybody`.
     pub(crate) fn sorted_indices(&self, everybody: &Self) -> &RangeSet {
         self.sorted_indices.get_or_init(|| {
             if everybody.layout.is_block() && !self.sorted.is_tabulated() {

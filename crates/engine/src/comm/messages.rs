@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use shoal_plan::Rank;
+use shoal_wire::{Buffer, BufferGuard, Cause, Envelope, Fabric, Failure, Tag};
 
 use super::Comm;
 use crate::comm::peer_table::PeerTable;
-use crate::error::{Cause, Failure};
 use crate::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
-use crate::p2p::{BufferGuard, Claim, Pattern, guard_of};
+use crate::p2p::{Claim, Pattern, guard_of};
 use crate::worker::Worker;
-use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
+use crate::{Error, Request, SendMode};
 
 /// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
 /// probes is waiting too.

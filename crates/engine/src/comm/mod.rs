@@ -11,16 +11,17 @@ pub(crate) mod standing;
 pub(crate) mod unmatched;
 
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{
+    At, Cause, CollFrame, CommId, Fabric, Failure, Frame, FromReceiver, FromSender, Header, Origin, Signature,
+};
 
 use self::active::Listing;
-use self::create::failed::Origin;
 use self::create::generations::Lapses;
 use self::create::intercomm_failure::Joining;
 pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
 use self::peer_table::{Payload, PeerTable};
 use crate::coll::{Collectives, Envelope, SEGMENT_BYTES};
-use crate::error::{Cause, Failure};
 use crate::fault::Agreements;
 use crate::fault::departure::Departure;
 use crate::fault::error_state::ErrorState;
@@ -28,10 +29,8 @@ use crate::fault::stalled_waits::Watch;
 use crate::limits::RAISED_ALLOWANCE_BYTES;
 use crate::p2p::{Incoming, Outgoing};
 use crate::rma::Window;
-use crate::wire::signature::Signature;
-use crate::wire::{CollFrame, Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
-use crate::{At, CommId, Fabric, Invocation, Request};
+use crate::{Invocation, Request};
 
 /// How far this member is from being done with a communicator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

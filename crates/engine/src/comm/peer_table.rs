@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shoal_agent::control::CommKey;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::{Lane, Layout, Rank};
+use shoal_wire::{At, Cause, CommId, Event, Fabric, Failure, Frame, FromSender, Header, PeerMap};
 
-use crate::agent::control::CommKey;
-use crate::error::{Cause, Failure};
-use crate::wire::{Frame, FromSender, Header};
+use crate::error::Finding;
 use crate::worker::Worker;
-use crate::{At, CommId, Error, Event, Fabric, Group, Lifetime, PeerMap};
+use crate::{Error, Group, Lifetime};
 
 /// Frames so far on each lane. They wrap.
 type Counts = [u32; 2];
@@ -179,7 +179,7 @@ impl PeerTable {
     }
 
     pub fn error<F: Fabric>(&self, worker: &Worker<F>, failure: Failure, call: &str) -> Error {
-        let error = failure.found_among(&self.group).to_error(&worker.config, call);
+        let error = Finding::among(&self.group, failure).to_error(&worker.config, call);
         if self.is_forewarned.get() { error.after_revocation() } else { error }
     }
 

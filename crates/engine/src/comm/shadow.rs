@@ -4,12 +4,12 @@
 //! start several in different orders. Whatever closes a shadow closes its parent, and the other way round. Only the
 //! parent announces it, so thousands of shadows make no more news than one.
 
-use crate::agent::control::CommError;
+use shoal_agent::control::CommError;
+use shoal_wire::{Cause, CommId, Fabric, Failure, Signature};
+
 use crate::comm::create::Continuation;
 use crate::comm::{Comm, CommState};
-use crate::error::{Cause, Failure};
-use crate::wire::signature::Signature;
-use crate::{CommId, Engine, Fabric, Request};
+use crate::{Engine, Request};
 
 impl<F: Fabric> Engine<F> {
     /// Starts making a shadow communicator of `parent`, which ends in [`Outcome::Created`](crate::Outcome::Created).

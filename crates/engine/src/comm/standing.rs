@@ -1,9 +1,10 @@
 //! How far this process has come in each of its communicators, for diagnosis.
 
 use serde::{Deserialize, Serialize};
+use shoal_wire::{CommId, Fabric};
 
+use crate::Engine;
 use crate::comm::CommState;
-use crate::{CommId, Engine, Fabric};
 
 /// One member's progress in one communicator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Fabric, Process, Tag};
 
+use crate::Engine;
 use crate::p2p::Pattern;
-use crate::{CommId, Engine, Fabric, Process, Tag};
 
 /// A send or a receive that only its peer's program can end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,20 +14,20 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use shoal_agent::control::{AgreementKey, CommKey, Excuse, StallQuery, Topic, decode, digest, encode};
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{
+    At, CommId, Fabric, FailedCreate, Failure, FaultFrame, Frame, Header, Process, RangeSet, RollCall,
+};
 
 use super::DeadlockProbeName;
-use crate::agent::control::{AgreementKey, CommKey, Excuse, StallQuery, Topic, decode, digest, encode};
-use crate::comm::create::failed::FailedCreate;
 use crate::comm::peer_table::FrameCounts;
 use crate::comm::{Comm, CommState};
-use crate::error::{Failure, Finding};
+use crate::error::Finding;
 use crate::limits::{REPORTED_STALLS, STALL_QUERY_TURN, STUCK_LIFE, TOMBSTONES};
-use crate::range_set::RangeSet;
-use crate::task::{CreateQuery, RollCall};
-use crate::wire::{FaultFrame, Frame, Header};
+use crate::task::CreateQuery;
 use crate::worker::Worker;
-use crate::{At, CommId, Engine, Fabric, Lifetime, Process};
+use crate::{Engine, Lifetime};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {

@@ -17,13 +17,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Envelope, Fabric, Failure, Tag};
 
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
 use crate::limits::{LATE_WARNING, STALL};
 use crate::p2p::Pattern;
 use crate::worker::Worker;
-use crate::{AsyncEvent, CommId, Engine, Envelope, Error, Fabric, Request, Tag};
+use crate::{AsyncEvent, Engine, Error, Request};
 
 /// Since when the caller has been waiting for what.
 #[derive(Default)]

@@ -20,12 +20,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Fabric, Process};
 
 use super::Answer;
 use crate::comm::{Comm, Counterpart};
 use crate::limits::{DEADLOCK_PROBE_DELAY, DEADLOCK_PROBE_LIFE, JOINED_DEADLOCK_PROBES, SURVEYED_PEERS};
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric, Process, Request};
+use crate::{Engine, Request};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct DeadlockProbeName {

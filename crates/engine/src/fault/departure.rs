@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{Cause, Fabric};
 
-use crate::Fabric;
 use crate::comm::Comm;
-use crate::error::Cause;
 use crate::fault::Answer;
 use crate::limits::QUESTION_PERIOD;
 use crate::worker::Worker;

@@ -4,14 +4,15 @@
 //! every process is done, has failed or is silent. It fails if a process was lost or a message may have been, and the program has not
 //! recovered from that.
 
-use crate::agent::control::{Abort, Phase};
+use shoal_agent::control::{Abort, Phase};
+use shoal_wire::{Cause, CommId, Fabric, Failure, Process, Signature};
+
 use crate::comm::CommState;
 use crate::comm::create::Continuation;
-use crate::error::{Cause, Failure};
+use crate::error::Finding;
 use crate::limits::HEARTBEAT_WAIT;
-use crate::wire::signature::Signature;
 use crate::worker::Worker;
-use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
+use crate::{AsyncEvent, Engine, Error, Invocation, Outcome, Request};
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every communicator, and completes once every live process has, and has seen its freed requests
@@ -115,8 +116,7 @@ impl<F: Fabric> Engine<F> {
             }
         };
         Some(
-            Failure { cause, culprit, witness: config.me }
-                .found_among(everybody)
+            Finding::among(everybody, Failure { cause, culprit, witness: config.me })
                 .to_error(config, "finalize"),
         )
     }
@@ -129,7 +129,10 @@ impl<F: Fabric> Engine<F> {
         let losses = &worker.requests.losses;
         losses.first(is_recovered).cloned().or_else(|| {
             let failure = losses.first_given_up(is_recovered)?;
-            Some(failure.found_among(&worker.everybody).to_error(&worker.config, "confirming all messages"))
+            Some(
+                Finding::among(&worker.everybody, failure)
+                    .to_error(&worker.config, "confirming all messages"),
+            )
         })
     }
 

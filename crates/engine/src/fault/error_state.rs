@@ -1,15 +1,13 @@
 //! What a failure does to a communicator: which calls it ends, and which channels it breaks.
 
+use shoal_agent::control::{CommError, CommKey, ErrorBroadcast, View};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, Fabric, Failure, Origin, Process};
 
 use super::given_up::Recovery;
-use crate::agent::control::{CommError, CommKey, ErrorBroadcast, View};
 use crate::comm::Comm;
-use crate::comm::create::failed::Origin;
-use crate::error::{Cause, Failure};
 use crate::limits::REPORTED_ERRORS;
 use crate::worker::{Fate, Worker};
-use crate::{Fabric, Process};
 
 /// Whether a communicator is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]

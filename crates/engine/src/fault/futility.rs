@@ -10,8 +10,10 @@
 
 use std::time::Duration;
 
-use crate::agent::control::Decision;
-use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVALS, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
+use shoal_agent::control::Decision;
+use shoal_wire::limits::LINK_TIMEOUT;
+
+use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVALS, SEPARATE_OUTAGES_INTERVAL};
 
 /// The flags of a member that enters a shrink or a rebuild. They are combined by AND.
 const SAW_NO_BROKEN_LINK: u32 = 1;

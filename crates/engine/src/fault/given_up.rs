@@ -10,11 +10,11 @@
 //!   sender which died after it had finalized, and one which goes on sending after a recovery.
 
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Failure, Process};
 
+use crate::Engine;
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric, Process};
 
 /// How far a closed communicator had come when the program last recovered.
 #[derive(Clone, Copy)]

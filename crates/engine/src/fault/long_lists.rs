@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_wire::Fabric;
 
 use crate::comm::Comm;
 use crate::limits::BEAT;
-use crate::{Engine, Fabric, Request};
+use crate::{Engine, Request};
 
 /// What one wait knows of the requests that it has yet to watch.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! A rank's side of failure handling. A rank keeps no clock on any peer and sends no control traffic: its
-//! node's [agent](crate::agent) does both, and the rank acts on the agent's
-//! [view](crate::agent::control::View). docs/design/failures.md specifies both sides.
+//! node's [agent](shoal_agent) does both, and the rank acts on the agent's
+//! [view](shoal_agent::control::View). docs/design/failures.md specifies both sides.
 //!
 //! | Module | Does | |---|---|
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |

@@ -1,8 +1,10 @@
-//! What a rank knows of the nodes that have [joined the running job](crate::Newcomer).
+//! What a rank knows of the nodes that have [joined the running job](shoal_agent::Newcomer).
 
-use crate::agent::control::{SortedIndex, View};
+use shoal_agent::control::{SortedIndex, View};
+use shoal_wire::{CommId, Fabric};
+
+use crate::Engine;
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric};
 
 impl<F: Fabric> Worker<F> {
     /// How many nodes the job began with.

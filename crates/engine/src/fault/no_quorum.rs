@@ -11,13 +11,14 @@
 
 use std::time::Duration;
 
-use super::recovery::Call;
+use shoal_agent::control::{AgreementKey, Decision, Entry, Purpose, SortedIndex, digest};
+use shoal_wire::{Cause, CommId, Fabric};
+
+use super::recovery::{Call, pending_create};
 use super::repeats::{has_no_quorum, out_of_step};
-use crate::agent::control::{AgreementKey, Decision, Entry, Purpose, SortedIndex, digest};
 use crate::comm::CommState;
-use crate::error::Cause;
 use crate::limits::{QUORUM_WAIT, WITNESS_WAIT};
-use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Request};
+use crate::{AsyncEvent, Engine, Error, ErrorKind, Outcome, Request};
 
 /// The flag of a member that enters a shrink or a rebuild without the result of the agree before it.
 const SKIPPED_AGREE: u32 = 1 << 31;
@@ -106,7 +107,7 @@ impl<F: Fabric> Engine<F> {
         for Call { request, purpose, .. } in awaited {
             self.worker.requests.complete(request, Err(no_quorum(purpose)));
         }
-        for pending_create in dropped.filter_map(|(number, call)| call.purpose.pending_create(id, number)) {
+        for pending_create in dropped.filter_map(|(number, call)| pending_create(call.purpose, id, number)) {
             self.stop_expecting(pending_create);
         }
         self.with_comm(id, |comm, worker| {

@@ -6,13 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use shoal_agent::control::{CommKey, StallQuery, Topic, decode, encode};
 use shoal_plan::Lane;
+use shoal_wire::{At, CommId, Fabric, FaultFrame, Frame, Header, Process, RangeSet};
 
-use crate::agent::control::{CommKey, StallQuery, Topic, decode, encode};
-use crate::range_set::RangeSet;
-use crate::wire::{FaultFrame, Frame, Header};
+use crate::Lifetime;
 use crate::worker::Worker;
-use crate::{At, CommId, Fabric, Lifetime, Process};
 
 /// A stall query's communicator and topic, encoded.
 type Question = Vec<u8>;

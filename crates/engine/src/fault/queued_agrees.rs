@@ -3,10 +3,12 @@
 //! A rank enters an agree with the flags of those right behind it, its *followers*. The decision covers as many followers
 //! as every member has brought. They share the first one's number, and its verdict on who is missing.
 
+use shoal_agent::control::{AgreementKey, Decision, Purpose};
+use shoal_wire::{CommId, Fabric};
+
 use super::recovery::{Call, flags_by_side};
-use crate::agent::control::{AgreementKey, Decision, Purpose};
+use crate::Engine;
 use crate::limits::FOLLOWERS;
-use crate::{CommId, Engine, Fabric};
 
 impl<F: Fabric> Engine<F> {
     /// The flags of the followers of a communicator's first call.

@@ -1,29 +1,28 @@
 //! After an error: revoking, agreeing, shrinking and rebuilding.
 //!
 //! A rank enters an agreement by listing it in its report, and finds the decision in the view. All between is done by
-//! the [agents](crate::agent).
+//! the [agents](shoal_agent).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_agent::control::{
+    AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
+};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Origin, Process, RangeSet};
 
 use super::futility::Futility;
 use super::no_quorum::no_quorum;
 use super::repeats::Repeats;
-use crate::agent::control::{
-    AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
-};
 use crate::comm::create::PendingCreate;
-use crate::comm::create::failed::Origin;
 use crate::comm::peer_table::PeerTable;
 use crate::comm::{Comm, CommState};
-use crate::error::Cause;
+use crate::error::Finding;
 use crate::limits::LATE_WARNING;
-use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
-use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
+use crate::{Engine, Error, ErrorKind, Group, Outcome, Request};
 
 /// A communicator's agreements, which run one after another.
 #[derive(Default)]
@@ -84,7 +83,7 @@ impl Agreements {
     /// The communicators that the queued calls on `id` will create.
     pub(super) fn pending_creates(&self, id: CommId) -> Vec<PendingCreate> {
         let numbered = (self.number..).zip(&self.calls);
-        numbered.filter_map(|(number, call)| call.purpose.pending_create(id, number)).collect()
+        numbered.filter_map(|(number, call)| pending_create(call.purpose, id, number)).collect()
     }
 
     /// Why this member will not enter the agreement with this number, if it will not.
@@ -93,26 +92,6 @@ impl Agreements {
             return Some(Excuse::Decided(self.last_digest));
         }
         (has_left && !self.is_pending()).then_some(Excuse::Departed)
-    }
-}
-
-impl Purpose {
-    pub(super) fn name(self) -> &'static str {
-        match self {
-            Self::Agree => "agree",
-            Self::Shrink => "shrink",
-            Self::Rebuild => "rebuild",
-            Self::Overdue => "an agreement",
-        }
-    }
-
-    pub(super) fn makes_comm(self) -> bool {
-        matches!(self, Self::Shrink | Self::Rebuild)
-    }
-
-    /// The communicator that this call creates, as the agreement of `parent` with this number.
-    pub(super) fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
-        self.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
     }
 }
 
@@ -222,8 +201,11 @@ impl<F: Fabric> Engine<F> {
             let error = self.own_fault(id, self.excluded.unwrap_or(Cause::Late), purpose.name());
             return self.worker.requests.complete(request, Err(error));
         }
-        self.pending_creates
-            .extend(purpose.pending_create(id, agreements.number + agreements.calls.len() as u64));
+        self.pending_creates.extend(pending_create(
+            purpose,
+            id,
+            agreements.number + agreements.calls.len() as u64,
+        ));
         let is_first = self.with_comm(id, |comm, _| {
             comm.agreements.calls.push_back(call);
             comm.agreements.calls.len() == 1
@@ -399,7 +381,7 @@ impl<F: Fabric> Engine<F> {
             }
             result => self.worker.requests.complete(request, result),
         }
-        if let Some(pending_create) = purpose.pending_create(id, key.number) {
+        if let Some(pending_create) = pending_create(purpose, id, key.number) {
             self.stop_expecting(pending_create);
         }
         if decision.is_unclaimed && decision.mismatch.is_none() {
@@ -428,7 +410,7 @@ impl<F: Fabric> Engine<F> {
             if let Some(&(late, _)) = calls.iter().find(|call| call.1 == Purpose::Overdue) {
                 let culprit = ranks(&RangeSet::of(late)).next().unwrap_or_default();
                 let failure = peer_table.blame(culprit, Cause::Late);
-                return Err(failure.found_among(group).to_error(&worker.config, purpose.name()));
+                return Err(Finding::among(group, failure).to_error(&worker.config, purpose.name()));
             }
             let [a, b] = calls.map(|(sorted_index, purpose)| {
                 format!(
@@ -446,7 +428,7 @@ impl<F: Fabric> Engine<F> {
             // A revocation does not change this error's class.
             let unacknowledged = culprit.map(|&rank| {
                 let failure = peer_table.broken(rank).unwrap_or(peer_table.blame(rank, Cause::Departed));
-                failure.found_among(group).to_error(&worker.config, purpose.name())
+                Finding::among(group, failure).to_error(&worker.config, purpose.name())
             });
             return Ok(Outcome::Agreed { flags: comm.own_result(decision.flags), unacknowledged });
         }
@@ -567,4 +549,9 @@ fn successor(
         return Err((ErrorKind::ProcessFailed, "nobody is left on the other side".to_owned()));
     }
     Ok(rest.divided_at(boundary))
+}
+
+/// The communicator that this call creates, as the agreement of `parent` with this number.
+pub(super) fn pending_create(purpose: Purpose, parent: CommId, number: u64) -> Option<PendingCreate> {
+    purpose.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
 }

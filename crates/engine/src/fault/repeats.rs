@@ -4,7 +4,8 @@
 //! collected its error. Otherwise the call might get another's result, or meet another's votes. So that kind of call is
 //! refused on that communicator from then on.
 
-use crate::agent::control::Purpose;
+use shoal_agent::control::Purpose;
+
 use crate::request::Requests;
 use crate::{Error, ErrorKind, Request};
 

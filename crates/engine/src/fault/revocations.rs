@@ -8,9 +8,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_agent::control::{ErrorBroadcast, View};
+use shoal_agent::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
+
 use crate::Group;
-use crate::agent::control::{ErrorBroadcast, View};
-use crate::agent::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
 use crate::limits::REVOCATION_GAP;
 
 /// The revocations that the agent is passing on, whether or not their communicators have been freed.
@@ -74,16 +75,17 @@ impl Revocations {
 
 #[cfg(test)]
 mod tests {
+    use shoal_agent::control::{CommError, CommKey};
+    use shoal_wire::{Cause, CommId, Failure, RangeSet};
+
     use super::*;
-    use crate::CommId;
-    use crate::agent::control::{CommError, CommKey};
-    use crate::error::{Cause, Failure};
-    use crate::range_set::RangeSet;
 
     fn error_broadcast(number: usize) -> ErrorBroadcast {
         let failure = Failure { cause: Cause::InvalidArgument, culprit: 0, witness: 0 };
-        let (comm, comm_error) =
-            (CommKey { id: CommId(number as u64), first: 0 }, CommError { failure, revoked: true });
+        let (comm, comm_error) = (
+            CommKey { id: CommId::from_bits(number as u64), first: 0 },
+            CommError { failure, revoked: true },
+        );
         ErrorBroadcast { comm, link: None, comm_error, author: 0, nodes: RangeSet::of(0) }
     }
 

@@ -1,8 +1,10 @@
 //! What a program needs in order to give up all that it was doing, and go back to a checkpoint.
 
+use shoal_wire::{CommId, Fabric};
+
 use crate::comm::{Comm, CommState};
 use crate::p2p::Pattern;
-use crate::{CommId, Engine, Fabric, Request};
+use crate::{Engine, Request};
 
 /// One process's unfinished messages.
 #[derive(Clone, Copy, Debug)]

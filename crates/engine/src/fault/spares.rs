@@ -9,12 +9,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_agent::control::{MemberList, Phase, StallQuery, Topic, View};
+use shoal_wire::limits::SILENCE;
+use shoal_wire::{CommId, Fabric, Process, RangeSet};
+
 use super::answers::in_turns;
-use crate::agent::control::{MemberList, Phase, StallQuery, Topic, View};
 use crate::comm::create::PendingCreate;
-use crate::limits::{LONGEST_REBUILD, REPORTED_WELCOMES, SHORTEST_WELCOME, SILENCE, WELCOME_RUNS};
-use crate::range_set::RangeSet;
-use crate::{AsyncEvent, CommId, Engine, Fabric, Group, Outcome, Process, Request};
+use crate::limits::{LONGEST_REBUILD, REPORTED_WELCOMES, SHORTEST_WELCOME, WELCOME_RUNS};
+use crate::{AsyncEvent, Engine, Group, Outcome, Request};
 
 #[derive(Default)]
 pub(crate) struct Spares {

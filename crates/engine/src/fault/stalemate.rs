@@ -7,12 +7,12 @@
 //! frame, which ends the stalemate.
 
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Fabric};
 
 use crate::comm::Comm;
 use crate::comm::peer_table::FrameCounts;
 use crate::fault::Answer;
 use crate::worker::Worker;
-use crate::{CommId, Fabric};
 
 impl<F: Fabric> Comm<F> {
     /// Whether no message will go any further unless a frame comes.

@@ -8,21 +8,20 @@ use std::cell::OnceCell;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_agent::control::{Age, OpenCall, StallQuery, Topic, ring_neighbours};
 use shoal_plan::{Lane, Rank};
+use shoal_wire::limits::{LINK_TIMEOUT, SILENCE};
+use shoal_wire::{Cause, CommId, Fabric, FailedCreate, Failure, Origin, Process, RangeSet};
 
-use crate::agent::control::{Age, OpenCall, StallQuery, Topic, ring_neighbours};
-use crate::comm::create::failed::{FailedCreate, Origin};
+use crate::Group;
+use crate::comm::create::failed::failure_of;
 use crate::comm::peer_table::FrameCounts;
 use crate::comm::{Comm, CommState};
-use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::limits::{
-    LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, PROBE_GAP, SHORTEST_SEARCH, SILENCE, STALL, WILDCARD_QUERY_DELAY,
-    WILDCARD_TURN,
+    LATE_WARNING, OVERDRAFTS, PROBE_GAP, SHORTEST_SEARCH, STALL, WILDCARD_QUERY_DELAY, WILDCARD_TURN,
 };
-use crate::range_set::RangeSet;
 use crate::worker::Worker;
-use crate::{CommId, Fabric, Group, Process};
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -140,7 +139,7 @@ impl<F: Fabric> Comm<F> {
             .watch
             .failed_creates
             .get(&departed_member)
-            .and_then(|it| it.failure_of(origin, &self.peer_table));
+            .and_then(|it| failure_of(it, origin, &self.peer_table));
         theirs.unwrap_or(self.peer_table.blame(departed_member, Cause::Departed))
     }
 

@@ -4,15 +4,14 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use shoal_agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Process, RangeSet};
 
-use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use crate::comm::Comm;
-use crate::error::Cause;
 use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
-use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
-use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Process};
+use crate::{AsyncEvent, Engine, Error, ErrorKind};
 
 /// What a process knows of its own place in the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,15 +4,10 @@
 //! with the `ExposedBuffer` frame or the fragments. The receiver sums what it gets, and its receive fails if the two
 //! differ. Only the receiver can tell, since the program may write between any two readings by the sender.
 
-use std::num::NonZeroU64;
+use shoal_wire::{At, Buffer, BufferGuard, Fabric, join_checksums};
 
 use crate::comm::peer_table::Payload;
-use crate::wire::join_checksums;
 use crate::worker::Worker;
-use crate::{At, Buffer, Fabric};
-
-/// The checksum of a message as its send was started.
-pub(crate) type BufferGuard = NonZeroU64;
 
 /// The checksums so far of a message's head, if it has one, and of the rest. Either may arrive first.
 #[derive(Clone, Copy, Default)]

@@ -24,80 +24,20 @@ mod rendezvous;
 mod send;
 
 use shoal_plan::Rank;
+use shoal_wire::{Tag, channel_tag, create_tag};
 
-pub(crate) use self::buffer_guard::{BufferGuard, guard_of, guard_of_parts};
+pub(crate) use self::buffer_guard::{guard_of, guard_of_parts};
 pub use self::receive::Claim;
 pub(crate) use self::receive::{Incoming, Pattern};
 pub(crate) use self::send::Outgoing;
 use crate::limits::{ALLOWANCE_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES, UNEXPECTED_BYTES};
 use crate::worker::footprint;
 
-/// A message's tag. The program's are below 2^31.
-pub type Tag = u64;
-
-/// Tags from here on are the library's own, and no wildcard matches them.
-const FIRST_OWN_TAG: Tag = 1 << 31;
-/// The library's tags fall into four ranges of this length, each for one purpose. Each has room for all the program's
-/// tags.
-const RANGE: Tag = 1 << 60;
-
-/// The bits of an exchange's tag that say what kind of call sent it.
-const KIND_BITS: Tag = 0xff << u16::BITS;
-/// The bits of an exchange's tag that hold the low bits of its call's number. For two numbers to be confused, a process
-/// would need 268 million collectives under way at once.
-const NUMBER_BITS: Tag = RANGE - (1 << u32::BITS);
-
-pub(crate) fn exchange_tag(number: u64, kind: u8, label: u16) -> Tag {
-    FIRST_OWN_TAG + ((number << u32::BITS) & NUMBER_BITS) + (Tag::from(kind) << u16::BITS) + Tag::from(label)
-}
-
-/// What a receive must ask for to match `tag`. An exchange's kind and number are left out, so that two calls that differ meet
-/// and fail, and do not wait for ever.
-#[inline(always)]
-pub(crate) fn matched_part(tag: Tag) -> Tag {
-    if (FIRST_OWN_TAG..FIRST_OWN_TAG + RANGE).contains(&tag) { tag & !(KIND_BITS | NUMBER_BITS) } else { tag }
-}
-
-/// The tag for creating a communicator. Of a digest, only the low bits count.
-pub(crate) fn create_tag(tag: Tag) -> Tag {
-    FIRST_OWN_TAG + RANGE + tag % RANGE
-}
-
-/// The tag for saying which channel a partitioned message is to take.
-pub(crate) fn invitation_tag(tag: Tag) -> Tag {
-    FIRST_OWN_TAG + 2 * RANGE + tag
-}
-
-/// The tag of a partitioned message itself.
-pub(crate) fn channel_tag(number: u64) -> Tag {
-    FIRST_OWN_TAG + 3 * RANGE + number
-}
-
 /// What a message adds to [`Worker::messages_sent`](crate::worker::Worker::messages_sent). Those that make
 /// communicators and channels may stay unreceived in a correct program, and a rank sees its own without counting.
 #[inline(always)]
 fn weight(tag: Tag, [from, to]: [Rank; 2]) -> i64 {
     i64::from(from != to && !(create_tag(0)..channel_tag(0)).contains(&tag))
-}
-
-/// The first `bytes` of some memory.
-#[derive(Clone, Debug)]
-pub struct Buffer<M> {
-    /// The memory.
-    pub memory: M,
-    /// How much of it.
-    pub bytes: usize,
-}
-
-/// What a receiver learns of a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Envelope {
-    /// Its sender.
-    pub source: Rank,
-    /// Its tag.
-    pub tag: Tag,
-    /// Its length.
-    pub bytes: usize,
 }
 
 /// When a send is complete.

@@ -25,18 +25,20 @@
 use std::collections::VecDeque;
 
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{
+    At, Buffer, BufferGuard, Envelope, ExposedBuffer, FIRST_OWN_TAG, Fabric, Frame, FromReceiver, FromSender,
+    Header,
+};
 
 use super::buffer_guard::Sums;
-use super::{Buffer, BufferGuard, Envelope, FIRST_OWN_TAG};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
     NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES, TENTATIVE_FETCH_BYTES,
     TENTATIVE_FETCH_PASSES,
 };
-use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
-use crate::{At, Error, ExposedBuffer, Fabric, Outcome, Request};
+use crate::{Error, Outcome, Request};
 
 /// The size of all but the last fragment of a message to or from `peer`.
 pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {
@@ -99,8 +101,8 @@ impl<M> Transfer<M> {
         let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
         let from = peer_table.group.process(source);
         // A store in a window, between the arrival and the checksum, would look like damage.
-        let is_put =
-            peer_table.has_volatile_data && self.envelope.tag == crate::WindowMessage::Data as crate::Tag;
+        let is_put = peer_table.has_volatile_data
+            && self.envelope.tag == crate::WindowMessage::Data as shoal_wire::Tag;
         if bytes >= POSTED_RECEIVE_BYTES
             && !is_put
             && worker.is_remote(from)

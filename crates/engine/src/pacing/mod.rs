@@ -12,6 +12,7 @@ mod waits;
 use std::time::Duration;
 
 use shoal_plan::{Lane, Machine, Step};
+use shoal_wire::{Event, Fabric, Sources};
 
 use self::limits::{
     BOOKED_PER_MILLE, COPY_PART_BYTES, CREDIT_ABSENCES, CREDIT_WRITES, FRAMING_BYTES, HELD_SHIFT_PERCENT,
@@ -22,7 +23,7 @@ pub(crate) use self::waits::Stage;
 use self::waits::{Room, Waits};
 use crate::limits::SLICE_BYTES;
 use crate::worker::Worker;
-use crate::{Engine, Event, Fabric, Request, Sources};
+use crate::{Engine, Request};
 
 /// What a process knows of its steps, and what the present pass may do for large collectives.
 #[derive(Default)]

@@ -1,7 +1,9 @@
 //! Waiting for some of a window's messages.
 
+use shoal_wire::{CommId, Fabric};
+
 use crate::task::{Ending, Work};
-use crate::{CommId, Engine, Fabric, Outcome, Request};
+use crate::{Engine, Outcome, Request};
 
 pub(crate) struct Completion {
     /// The sends and receives that may not have ended.

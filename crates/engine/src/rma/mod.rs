@@ -17,6 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer, Cause, CommId, Fabric, Tag};
 
 pub(crate) use self::completion::Completion;
 use self::origin::Origin;
@@ -24,12 +25,11 @@ pub use self::origin::Sequel;
 use self::polling::Polling;
 pub use self::polling::WindowUse;
 use crate::comm::Comm;
-use crate::error::Cause;
 use crate::p2p::Pattern;
 use crate::worker::Worker;
-use crate::{At, Buffer, CommId, Engine, Error, Fabric, Request, SendMode, Tag};
+use crate::{Engine, Error, Request, SendMode};
 
-/// What carries out commands on a process's part of a window. `M` is a [handle to memory](crate::Memory::Region).
+/// What carries out commands on a process's part of a window. `M` is a [handle to memory](shoal_wire::Memory::Region).
 pub trait Server<M>: Send {
     /// Carries out a batch, without blocking. Returns the last command's result or the memory for its data, which may be
     /// empty. `None` means that a command reached outside the window.

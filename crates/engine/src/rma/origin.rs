@@ -4,14 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{At, Buffer, CommId, Fabric, Frame, HEADER_BYTES, RmaFrame};
 
 use super::{Window, WindowMessage, empty};
 use crate::comm::Comm;
 use crate::limits::{BATCH_BYTES, OUTSTANDING_ACCESSES, UNCONFIRMED_BYTES};
 use crate::request::Requests;
-use crate::wire::{Frame, HEADER_BYTES, RmaFrame};
 use crate::worker::Worker;
-use crate::{At, Buffer, CommId, Engine, Fabric, Request};
+use crate::{Engine, Request};
 
 /// What follows a command.
 pub enum Sequel<M> {

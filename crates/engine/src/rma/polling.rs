@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use shoal_wire::{Cause, CommId, Fabric};
 
-use crate::error::Cause;
+use crate::Engine;
 use crate::limits::WINDOW_HEARTBEAT_WAIT;
-use crate::{CommId, Engine, Fabric};
 
 /// Calls within this time belong to one turn of the program's loop.
 const TURN: Duration = Duration::from_millis(100);
@@ -225,7 +225,7 @@ mod tests {
     #[should_panic = "the error is late"]
     fn a_spin_lock_by_fetch_and_add_fails_within_ten_seconds() {
         let ms = verdict(1, |ms| vec![Fetch(ms), Completion]).expect("it does not hang");
-        let delay = crate::limits::SILENCE + Duration::from_millis(ms);
+        let delay = shoal_wire::limits::SILENCE + Duration::from_millis(ms);
         assert!(delay <= Duration::from_secs(10), "the error is late");
     }
 

@@ -1,14 +1,11 @@
 //! The target's side: serving batches, and confirming long puts.
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame};
 
 use super::{WindowMessage, empty};
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
-use crate::range_set::RangeSet;
-use crate::wire::{Frame, RmaFrame};
 use crate::worker::Worker;
-use crate::{At, Fabric};
 
 impl<F: Fabric> Comm<F> {
     #[inline(never)]

@@ -4,10 +4,9 @@
 //! gathers everybody's *claim*: the signature that it would have used, with the root as a rank of both groups together.
 
 use shoal_plan::{Call, Collective, Rank};
+use shoal_wire::{At, Cause, Fabric, Failure, Signature};
 
-use crate::error::{Cause, Failure};
-use crate::wire::signature::Signature;
-use crate::{At, Fabric, Group, Invocation};
+use crate::{Group, Invocation};
 
 const CLAIM_BYTES: usize = size_of::<Signature>();
 

@@ -2,8 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shoal_wire::{At, Buffer, Fabric};
 
-use crate::{At, Buffer, Engine, Fabric};
+use crate::Engine;
 
 /// A buffer in which to receive a control message.
 pub(crate) fn blank<F: Fabric>(engine: &mut Engine<F>, bytes: usize) -> Buffer<F::Region> {

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use shoal_plan::Rank;
+use shoal_wire::limits::SILENCE;
+use shoal_wire::{Cause, Fabric, Failure};
 
-use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
-use crate::error::{Cause, Failure};
-use crate::limits::{BEAT, LATE_WARNING, SILENCE};
+use crate::limits::{BEAT, LATE_WARNING};
 use crate::worker::Worker;
 
 pub(crate) struct StallDeadline {

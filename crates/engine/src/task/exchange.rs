@@ -7,14 +7,14 @@
 //! another collective in that place stalls in it, asks, and is found out.
 
 use shoal_plan::Rank;
+use shoal_wire::{Buffer, Cause, CommId, Fabric, Failure, Tag, exchange_tag, matched_part};
 
 use super::deadline::StallDeadline;
 use super::{Ending, Work};
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
-use crate::p2p::{Pattern, exchange_tag, matched_part};
+use crate::p2p::Pattern;
 use crate::worker::Worker;
-use crate::{Buffer, CommId, Engine, ErrorKind, Fabric, Outcome, Request, SendMode, Tag};
+use crate::{Engine, ErrorKind, Outcome, Request, SendMode};
 
 const CALL: &str = "neighbourhood collective";
 

@@ -8,12 +8,12 @@
 //! a rooted one the gathering of [`Claims`]. Another comes last, since only the receiver of a block knows if it fits.
 
 use shoal_plan::{Call, Collective, Counts, Flow, Rank, Reduction};
+use shoal_wire::{Buffer, CommId, Fabric, Signature};
 
 use super::claims::Claims;
 use super::sequence::Stage;
 use crate::coll::OperatorOf;
-use crate::wire::signature::Signature;
-use crate::{Buffer, CommId, Engine, Fabric, Invocation, Operator, Request};
+use crate::{Engine, Invocation, Operator, Request};
 
 /// A member's part in a rooted call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

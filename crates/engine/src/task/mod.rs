@@ -15,6 +15,7 @@ mod sequence;
 mod watch;
 
 use rustc_hash::FxHashMap;
+use shoal_wire::{CommId, Fabric};
 
 use self::exchange::Exchange;
 pub use self::exchange::Subtask;
@@ -31,10 +32,10 @@ pub use crate::comm::create::intercomm::PeerComm;
 pub(crate) use crate::comm::create::invalid::InvalidCreates;
 pub use crate::comm::create::invalid::PartialPeerComm;
 pub(crate) use crate::comm::create::query::{CreateQueries, CreateQuery};
-pub(crate) use crate::comm::create::roll_call::{RollCall, RollCalls};
+pub(crate) use crate::comm::create::roll_call::RollCalls;
 use crate::request::ALL_TASKS;
 use crate::rma::Completion;
-use crate::{CommId, Engine, Error, Fabric, Outcome, Request};
+use crate::{Engine, Error, Outcome, Request};
 
 pub(crate) struct Task<M> {
     pub(crate) request: Request,

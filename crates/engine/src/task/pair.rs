@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use shoal_wire::{CommId, Fabric};
+
 use super::{Ending, Work};
 use crate::limits::{OVERDRAFT_DELAY, OVERDRAFTS, SEND_BUFFER_BYTES};
-use crate::{CommId, Engine, Error, Fabric, Outcome, Request};
+use crate::{Engine, Error, Outcome, Request};
 
 pub(crate) struct Pair {
     comm: CommId,

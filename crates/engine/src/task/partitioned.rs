@@ -4,12 +4,12 @@
 //! of the library's own as its *channel* when it is made, and names it in an *invitation*. Those match in order.
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer, BufferGuard, Cause, CommId, Fabric, Tag, channel_tag, invitation_tag};
 
 use super::{Ending, Task, Work};
-use crate::error::Cause;
-use crate::p2p::{BufferGuard, channel_tag, guard_of_parts, invitation_tag};
+use crate::p2p::guard_of_parts;
 use crate::request::Requests;
-use crate::{At, Buffer, CommId, Engine, Error, ErrorKind, Fabric, Request, SendMode, Tag};
+use crate::{Engine, Error, ErrorKind, Request, SendMode};
 
 const CALL: &str = "partitioned send";
 

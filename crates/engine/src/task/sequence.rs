@@ -6,11 +6,11 @@
 
 use std::collections::VecDeque;
 
+use shoal_wire::{CommId, Fabric, Failure, Signature};
+
 use super::claims::Claims;
 use super::{Ending, Work};
-use crate::error::Failure;
-use crate::wire::signature::Signature;
-use crate::{CommId, Engine, Fabric, Invocation, Outcome, Request};
+use crate::{Engine, Invocation, Outcome, Request};
 
 pub(crate) struct Sequence<M> {
     call: &'static str,

@@ -1,7 +1,9 @@
 //! Waiting for requests that nobody collects.
 
+use shoal_wire::{CommId, Fabric};
+
 use super::{Ending, Work};
-use crate::{CommId, Engine, Fabric, Outcome, Request};
+use crate::{Engine, Outcome, Request};
 
 pub(crate) struct Watch {
     buffer: u32,

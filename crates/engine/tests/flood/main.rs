@@ -4,8 +4,9 @@ mod post;
 
 use std::sync::Arc;
 
-use shoal_engine::{Buffer, CommId, Engine, Event, Group, Outcome, SendMode, Sources, Tag};
+use shoal_engine::{Engine, Group, Outcome, SendMode};
 use shoal_plan::{Rank, RankMap};
+use shoal_wire::{Buffer, CommId, Event, Sources, Tag};
 
 use self::post::{Memory, Post, config, memory};
 

@@ -5,12 +5,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::wire::{self, Header};
-use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, JobConfig, Memory as _, Process, SharedMemory, Sources,
+use shoal_engine::JobConfig;
+use shoal_plan::{Lane, Machine, RankMap};
+use shoal_wire::{
+    At, Control, Counter, Event, ExposedBuffer, Header, Memory as _, Process, SharedMemory, Sources,
     Transport,
 };
-use shoal_plan::{Lane, Machine, RankMap};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
 
@@ -53,7 +53,7 @@ fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {
     memory.borrow()[offset..][..bytes].to_vec()
 }
 
-impl shoal_engine::Memory for Post {
+impl shoal_wire::Memory for Post {
     type Region = Memory;
     type Operator = ();
 
@@ -74,14 +74,14 @@ impl shoal_engine::Memory for Post {
     }
 
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
-        wire::checksum(&bytes_at(from, bytes))
+        shoal_wire::checksum(&bytes_at(from, bytes))
     }
 
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
 
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         tidy,
         copy_uncached,
         store_fence,
@@ -123,7 +123,7 @@ impl SharedMemory for Post {
 
     fn withdraw_exposed(&mut self) {}
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         map_segment,
         lease_staging,
         end_lease,
@@ -161,7 +161,7 @@ impl Transport<Memory> for Post {
 
     fn gather(&mut self, _: Sources) {}
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         send_in_place,
         takes_zero_copy,
         release,
@@ -185,5 +185,5 @@ impl Control for Post {
 
     fn publish_report(&mut self, _: &[u8]) {}
 
-    shoal_engine::plain_answers!(introduce, has_other_callers);
+    shoal_wire::plain_answers!(introduce, has_other_callers);
 }

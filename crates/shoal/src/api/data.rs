@@ -1,8 +1,9 @@
 //! What can be sent, and what can be reduced.
 
-use shoal_engine::{Envelope, Outcome};
+use shoal_engine::Outcome;
 use shoal_os::Element;
 use shoal_plan::Rank;
+use shoal_wire::Envelope;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{Error, Result, Tag};

@@ -5,8 +5,8 @@
 
 use std::env;
 
-use shoal_engine::hash;
 use shoal_pmi::COMMAND_VARIABLE;
+use shoal_wire::hash;
 
 use super::program::{arguments, hash_executable, name};
 

@@ -13,7 +13,7 @@ use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, socketpair};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use shoal_engine::hash;
+use shoal_wire::hash;
 
 use super::descriptors::{receive_with_files, send_with_files};
 use super::limits::{HANDOVER_BYTES, HANDOVER_TIME};

@@ -54,17 +54,16 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use shoal_engine::Process;
 use shoal_pmi::pmi1::StatusChannel;
 use shoal_pmi::{Bootstrap, STARTED_KEY};
+use shoal_wire::Process;
 
 pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use self::cores::Cores;
 pub use self::error::StartupError;
 pub use self::foreign::ForeignTask;
 use self::input::Input;
-pub use self::launcher::defer_to_rank_0;
-pub use self::launcher::{ENDING_VARIABLE, RESPAWN_VARIABLE};
+pub use self::launcher::{ENDING_VARIABLE, RESPAWN_VARIABLE, defer_to_rank_0};
 pub use self::modex::{JobOverview, MODEX_NAME};
 use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};

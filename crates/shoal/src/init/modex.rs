@@ -16,9 +16,9 @@ use std::path::PathBuf;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_os::descriptor::Checked;
+use shoal_wire::Process;
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};

@@ -19,9 +19,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
-use shoal_engine::Process;
 use shoal_os::private_socket;
 use shoal_pmi::Bootstrap;
+use shoal_wire::Process;
 
 use super::StartupError;
 use super::descriptors::{receive_with_files, send_with_files};

@@ -13,9 +13,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::{Process, hash};
 use shoal_os::{arguments, own_libraries};
 use shoal_pmi::Bootstrap;
+use shoal_wire::{Process, hash};
 
 use super::StartupError;
 use super::limits::EXECUTABLE_CHUNK_BYTES;

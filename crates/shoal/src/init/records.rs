@@ -6,8 +6,8 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
 use shoal_pmi::Bootstrap;
+use shoal_wire::Process;
 
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;

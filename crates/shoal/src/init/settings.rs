@@ -421,7 +421,7 @@ impl Default for Settings {
             machine: Given::default(),
             message_deadline: None,
             node: None,
-            outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+            outage_deadline: shoal_agent::OUTAGE_DEADLINE,
             ports: None,
             program: None,
             rack: None,

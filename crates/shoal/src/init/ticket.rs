@@ -18,7 +18,7 @@ use std::time::Instant;
 use std::{env, thread};
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::Admission;
+use shoal_agent::Admission;
 use shoal_os::process::spawn_library_thread;
 use shoal_pmi::Bootstrap;
 
@@ -281,7 +281,7 @@ fn leave_address(path: PathBuf, address: Vec<u8>) {
 
 /// The same for all programs that one `shoal run` has its ranks run in turn.
 fn launch_name(pmi: &dyn Bootstrap) -> Option<u64> {
-    env::var_os(ENDING_VARIABLE).map(|mark| shoal_engine::hash((mark, pmi.store())))
+    env::var_os(ENDING_VARIABLE).map(|mark| shoal_wire::hash((mark, pmi.store())))
 }
 
 /// Fails as the start-up of a new job would with this join directory, but changes nothing.

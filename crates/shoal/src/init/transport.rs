@@ -6,9 +6,9 @@
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::{Process, hash};
 use shoal_pmi::Bootstrap;
 use shoal_transport::ofi::{Device, Unavailable};
+use shoal_wire::{Process, hash};
 
 use super::limits::RDMA_CHECK_TIMEOUT;
 use super::records::{self, Record};

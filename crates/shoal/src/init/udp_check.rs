@@ -4,7 +4,7 @@
 use std::time::Instant;
 use std::{mem, thread};
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::StartupError;
 use super::address::describe;

@@ -7,8 +7,8 @@
 use std::hint;
 use std::time::{Duration, Instant};
 
-use shoal_engine::Sources;
 use shoal_os::process::preemptions;
+use shoal_wire::Sources;
 
 use super::home::Home;
 use super::limits::{

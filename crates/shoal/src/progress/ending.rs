@@ -14,12 +14,13 @@ use std::{env, io, thread};
 use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
 use rustix::process::Signal;
-use shoal_engine::{Membership, Process};
+use shoal_engine::Membership;
 use shoal_os::exit;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::pmi1::{Loss, Status, StatusChannel};
 use shoal_pmi::{Bootstrap, STORE_PREFIX};
+use shoal_wire::Process;
 
 use super::limits::{
     CONFIRM_BEFORE_ABORT_TIME, CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME,
@@ -284,7 +285,7 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
 pub(super) fn report_losses(engine: &super::RealEngine) {
     // From then on the channel must be free for the outcome.
     if !IS_FINALIZING.load(Relaxed) {
-        let (mut failed, mut recovered) = (engine.failed(shoal_engine::CommId::JOB), engine.excused());
+        let (mut failed, mut recovered) = (engine.failed(shoal_wire::CommId::JOB), engine.excused());
         recovered.retain(|process| failed.contains(process));
         tell(Status::Lost(Loss::Recovered, &recovered));
         failed.sort_unstable();

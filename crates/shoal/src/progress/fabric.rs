@@ -1,19 +1,18 @@
-//! The real [`Fabric`](shoal_engine::Fabric): shared memory within a node, and the [`Network`] beyond it.
+//! The real [`Fabric`](shoal_wire::Fabric): shared memory within a node, and the [`Network`] beyond it.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_engine::wire::Header;
-use shoal_engine::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources,
-    Staging, StagingClaim, Transfer, Transport,
-};
 use shoal_os::descriptor::{Checked, await_input};
 use shoal_os::{Intent, Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_wire::{
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, Mapped, Memory, Process, SharedMemory,
+    Sources, Staging, StagingClaim, Transfer, Transport,
+};
 
 use super::flood::{Flood, Source};
 use super::limits::{LOSS_PASSES, PREFETCHED_ROW_BYTES};

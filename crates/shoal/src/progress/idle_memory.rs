@@ -6,8 +6,8 @@
 
 use std::time::Instant;
 
-use shoal_engine::Memory;
 use shoal_os::Region;
+use shoal_wire::Memory;
 
 use super::RealEngine;
 use super::limits::{CRUMBS, IDLE_BUFFERS, IDLE_BYTES, IDLE_TIME};

@@ -214,7 +214,7 @@ pub const SLOWEST_SAVING_TIME: Duration = Duration::from_secs(5);
 pub const SPREAD_TIME: Duration = Duration::from_millis(500);
 
 /// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
-pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);
+pub const RECEIPT_TIME: Duration = shoal_wire::limits::LEASE.saturating_mul(2);
 
 /// The pause between two looks for the agent's receipt is a quarter of the time waited so far, within these
 /// bounds.

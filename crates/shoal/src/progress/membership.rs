@@ -7,7 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_engine::{CommId, Error, Membership, Process, Sources};
+use shoal_engine::{Error, Membership};
+use shoal_wire::{CommId, Process, Sources};
 
 use super::alarm::timespec;
 use super::ending::{self, Origin};

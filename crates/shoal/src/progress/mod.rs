@@ -31,10 +31,11 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use shoal_engine::{CommId, Engine, JobConfig, Upcall};
+use shoal_engine::{Engine, JobConfig, Upcall};
 use shoal_os::{BiasedGuard, Region};
 use shoal_plan::Machine;
 use shoal_pmi::Bootstrap;
+use shoal_wire::CommId;
 
 use self::alarm::Alarm;
 pub use self::engine_guard::EngineGuard;

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use shoal_engine::Sources;
 use shoal_os::descriptor::{Checked, await_input};
+use shoal_wire::Sources;
 
 use super::fabric::Descriptors;
 use super::limits::{

@@ -8,7 +8,8 @@ use std::thread;
 
 use rustix::thread::sched_getcpu;
 use rustix::time::{ClockId, clock_gettime};
-use shoal_engine::{Awaited, CommId, Invocation, Request, Signature, Sources};
+use shoal_engine::{Awaited, Invocation, Request};
+use shoal_wire::{CommId, Signature, Sources};
 
 use super::EngineGuard;
 use super::backoff::Backoff;

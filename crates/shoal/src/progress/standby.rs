@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{CommId, Process};
 use shoal_os::exit::with_appeals;
 use shoal_os::launch::outliving_user_signals;
+use shoal_wire::{CommId, Process};
 
 use super::Runtime;
 use super::limits::ASKED_WORKERS;

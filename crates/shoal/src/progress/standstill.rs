@@ -29,8 +29,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rustix::thread::gettid;
-use shoal_engine::{At, CommId, Exposure, Process, Request, SharedMemory};
+use shoal_engine::{Exposure, Request};
 use shoal_os::{Region, exit, room};
+use shoal_wire::{At, CommId, Process, SharedMemory};
 
 use super::fabric::RealFabric;
 use super::limits::{LAST_WORDS_TIME, LEAST_EXIT_COPY_BYTES, MOST_EXIT_COPY_BYTES};

@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use rustix::time::Timespec;
-use shoal_engine::{AsyncEvent, Process, Sources};
+use shoal_engine::AsyncEvent;
 use shoal_os::{BiasedGuard, exit};
+use shoal_wire::{Process, Sources};
 
-use super::RealEngine;
 use super::alarm::Alarm;
 use super::backoff::Backoff;
 use super::ending::{self, Origin};
@@ -21,7 +21,7 @@ use super::limits::{
 use super::lock::Lock;
 use super::short_wait::ShortCalls;
 use super::standstill::{self, Copies, Standstill};
-use super::warnings;
+use super::{RealEngine, warnings};
 use crate::control::ControlQueues;
 use crate::diagnose::status::{ControlMessage, answer_questions};
 use crate::shm::Futex;

@@ -4,9 +4,10 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use shoal_engine::{Buffer, Invocation, Outcome, Request, SendMode, Tag};
+use shoal_engine::{Invocation, Outcome, Request, SendMode};
 use shoal_os::Region;
 use shoal_plan::Call;
+use shoal_wire::{Buffer, Tag};
 
 use super::*;
 use crate::control::{AgentSocket, ControlFiles};

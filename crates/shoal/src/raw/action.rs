@@ -1,10 +1,9 @@
 //! Operations as data.
 
-use shoal_engine::{
-    Buffer, Claim, CommId, IntercommColl, Invocation, Outcome, SendMode, Signature, Subtask, Tag,
-};
+use shoal_engine::{Claim, IntercommColl, Invocation, Outcome, SendMode, Subtask};
 use shoal_os::Region;
 use shoal_plan::{Call, Flow, Rank};
+use shoal_wire::{Buffer, CommId, Signature, Tag};
 
 use super::operator::{self, Operator};
 use super::{Comm, Receiving, Result, Sending};

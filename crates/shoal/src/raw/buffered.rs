@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::{SendMode, Tag};
+use shoal_engine::SendMode;
 use shoal_os::Region;
 use shoal_plan::Rank;
+use shoal_wire::Tag;
 
 use super::{Act, Action, Comm, Request, Result};
 use crate::progress::RealEngine;

@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Purpose, Signature, Tag};
+use shoal_engine::{Claim, Group, Invocation, Outcome};
 use shoal_os::{Element, Operation};
 use shoal_plan::{Call, Collective, Rank};
+use shoal_wire::{CommId, Envelope, Purpose, Signature, Tag};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::action::call_kind_of_pair;

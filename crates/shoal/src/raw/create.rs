@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{
-    CommId, Group, Missed, Outcome, PartialPeerComm, PeerComm, Process, Purpose, Signature, Tag, hash,
-};
+use shoal_engine::{Group, Missed, Outcome, PartialPeerComm, PeerComm};
 use shoal_plan::{Rank, RankMap};
+use shoal_wire::{CommId, Process, Purpose, Signature, Tag, hash};
 
 use super::{Comm, Job, Request, Result};
 use crate::Failure;

@@ -1,6 +1,6 @@
 //! Waiting for another thread of the library's, without holding up the work that only the program's threads may do.
 
-use shoal_engine::CommId;
+use shoal_wire::CommId;
 
 use super::action::wait_for;
 use super::{Comm, Request};

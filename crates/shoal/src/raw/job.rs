@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_engine::{CommId, Memory, Outcome, Process, Samples};
+use shoal_engine::{Outcome, Samples};
 use shoal_os::RaceFreedom;
 use shoal_plan::{Layout, Machine};
+use shoal_wire::{CommId, Memory, Process};
 
 use super::action::wait_for;
 use super::{Comm, Missed, Request, Result};
-use crate::diagnose::crash_report::last_line;
-use crate::diagnose::crash_report::{self, Complaint};
+use crate::diagnose::crash_report::{self, Complaint, last_line};
 use crate::diagnose::profiler::Profiler;
 use crate::diagnose::recorder::CallKind;
 use crate::init::calibration;

@@ -5,7 +5,7 @@
 
 use std::thread;
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::{Comm, Result};
 

@@ -3,9 +3,10 @@
 //! An [`Action`] is too large for registers, so it is copied from call to call and matched on at each. That was a fifth
 //! of a short message's instructions. A caller that knows what it has passes one of these instead.
 
-use shoal_engine::{CommId, SendMode, Tag};
+use shoal_engine::SendMode;
 use shoal_os::Region;
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Tag};
 
 use super::action::whole;
 use super::{Act, Action, Request};

@@ -44,12 +44,11 @@ mod rollback;
 pub mod topology;
 pub mod window;
 
-pub use self::rollback::after_finalizing;
 pub use shoal_engine::{
-    Claim, Form, Group, IntercommColl, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
-    Tag, UserFunction,
+    Claim, Form, Group, IntercommColl, Missed, Outcome, Role, Samples, SendMode, UserFunction,
 };
 pub use shoal_plan::{Call, Collective, Counts, Flow};
+pub use shoal_wire::{Process, Purpose, Signature, Tag};
 
 pub use self::action::{Act, Action, Request, Trade, Transfer};
 pub use self::buffered::SendBuffer;
@@ -59,6 +58,7 @@ pub use self::message::{Receiving, Sending};
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};
 pub use self::partitioned::PartitionedSend;
+pub use self::rollback::after_finalizing;
 pub use crate::diagnose::crash_report::Complaint;
 pub use crate::error::returned_failures;
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use rustix::thread::{Pid, gettid};
-use shoal_engine::{Signature, UserFunction};
+use shoal_engine::UserFunction;
 use shoal_os::Region;
 use shoal_plan::Reduction;
+use shoal_wire::Signature;
 
 /// How a reduction's elements combine.
 pub type Operator = shoal_engine::Operator<shoal_os::Operator, Region>;

@@ -2,9 +2,10 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::{At, Channel, Memory, Tag};
+use shoal_engine::Channel;
 use shoal_os::Region;
 use shoal_plan::Rank;
+use shoal_wire::{At, Memory, Tag};
 
 use super::action::whole;
 use super::{Action, Comm, Job, Request};

@@ -14,9 +14,9 @@
 //! ```
 //! Words that are not known after [`ROUNDS`] are gathered.
 
-use shoal_engine::Signature;
 use shoal_os::Operation;
 use shoal_plan::{Rank, RankMap};
+use shoal_wire::Signature;
 
 use super::{Comm, Result};
 
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn progressions_of_any_length_and_step_come_out_exact() {
         for seed in 0..100_u32 {
-            let draw = |what: (u32, u32)| shoal_engine::hash((seed, what)) as u32;
+            let draw = |what: (u32, u32)| shoal_wire::hash((seed, what)) as u32;
             let length = 1 + draw((0, 0)) % 200;
             let word = |rank: u32| {
                 draw((1, rank / length)).wrapping_add(draw((2, rank / length)).wrapping_mul(rank))

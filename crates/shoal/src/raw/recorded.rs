@@ -1,6 +1,6 @@
 //! Putting calls on [record](crate::diagnose::recorder), and into the profile if there is one.
 
-use shoal_engine::CommId;
+use shoal_wire::CommId;
 
 use super::Request;
 use crate::diagnose::profiler::Entry;

@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, ExposedBuffer, Process};
 use shoal_os::{Intent, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::COUNTER_STRIDE_BYTES;
+use shoal_wire::{At, Counter, Event, ExposedBuffer, Header, Process};
 
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;

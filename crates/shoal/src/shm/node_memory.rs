@@ -155,7 +155,7 @@ impl NodeMemory {
         Leases::new(self.store.head.slice(LEASES_OFFSET, Leases::BYTES))
     }
 
-    /// See [`SharedMemory::book_link`](shoal_engine::SharedMemory::book_link).
+    /// See [`SharedMemory::book_link`](shoal_wire::SharedMemory::book_link).
     pub fn book_link(&self, now: Duration, time: Duration, most: Duration) -> Duration {
         let ahead = |until_ns| (Duration::from_nanos(until_ns).saturating_sub(now) + time).min(most);
         let book = |until_ns| (!time.is_zero()).then(|| (now + ahead(until_ns)).as_nanos() as u64);

@@ -15,8 +15,8 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
-use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_os::Intent;
+use shoal_wire::{HEADER_BYTES, Header};
 
 use super::limits::{
     APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES,

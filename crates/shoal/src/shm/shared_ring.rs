@@ -12,8 +12,8 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use shoal_engine::wire::Header;
 use shoal_os::Region;
+use shoal_wire::Header;
 
 use super::LANES;
 use super::limits::{APART_BYTES, LOCK_TRIES, SHARED_RINGS};

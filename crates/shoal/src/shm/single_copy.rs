@@ -10,8 +10,8 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 
-use shoal_engine::ExposedBuffer;
 use shoal_os::{Peer, Region, Sibling, Token};
+use shoal_wire::ExposedBuffer;
 
 use super::node_memory::{Field, Local, NodeMemory};
 

@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
-use shoal_engine::{Mapped, Staging, StagingClaim};
 use shoal_os::Region;
+use shoal_wire::{Mapped, Staging, StagingClaim};
 
 use super::limits::{PAGE_BYTES, STAGING_BYTES, STAGING_CHUNK_BYTES};
 use super::store::Store;
@@ -116,7 +116,7 @@ impl StagingPool {
         Self { store, memory: Region::default() }
     }
 
-    /// See [`SharedMemory::lease_staging`](shoal_engine::SharedMemory::lease_staging).
+    /// See [`SharedMemory::lease_staging`](shoal_wire::SharedMemory::lease_staging).
     pub fn lease(&mut self, note: Region, claim: StagingClaim) -> io::Result<Staging<Region>> {
         let StagingClaim { key, offset, bytes, sharers } = claim;
         let (tenant, count) = (key + offset as u64, bytes.div_ceil(STAGING_CHUNK_BYTES));
@@ -136,7 +136,7 @@ impl StagingPool {
         Ok(Staging { mapped: Mapped { memory, offset, bytes }, lease: Region::default().guarded(lease) })
     }
 
-    /// See [`SharedMemory::is_leased`](shoal_engine::SharedMemory::is_leased).
+    /// See [`SharedMemory::is_leased`](shoal_wire::SharedMemory::is_leased).
     pub fn is_leased(&self, claim: StagingClaim) -> bool {
         let tenant = claim.key + claim.offset as u64;
         self.store.chunks.has_any_of(&(tenant..tenant + 1))

@@ -5,12 +5,10 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create};
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, Staging, StagingClaim};
+use shoal_wire::{At, Counter, Event, Header, Staging, StagingClaim};
 
 use super::*;
-use crate::directory::{self, Listing};
-use crate::directory::{Directory, Secret};
+use crate::directory::{self, Directory, Listing, Secret};
 
 const SEGMENT_BYTES: usize = 256 << 20;
 

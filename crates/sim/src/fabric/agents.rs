@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
-use shoal_engine::{Actions, Admission, Agent, AgentConfig, Newcomer, Process, Vitals, describe_packet};
+use shoal_agent::{Actions, Admission, Agent, AgentConfig, Newcomer, Vitals, describe_packet};
 use shoal_transport::channel::Reach;
+use shoal_wire::Process;
+use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::world::{Happening, World};
 

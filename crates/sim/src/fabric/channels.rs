@@ -5,11 +5,11 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_transport::channel::deframer::Pool;
 use shoal_transport::channel::limits::Caps;
 use shoal_transport::directory::{Directory, Listing, Node, SECRET_BYTES, Secret, Vacancies};
+use shoal_wire::Process;
 
 use super::link::Kernel;
 use super::world::World;

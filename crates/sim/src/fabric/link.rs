@@ -6,10 +6,10 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
 use shoal_transport::channel::record::PREFIX_BYTES;
 use shoal_transport::link::{Clock, Connect, Ending, Interest, Link, Receipt, Span, Token};
+use shoal_wire::Process;
 
 use super::network::Route;
 use super::sockets::{SocketId, State};

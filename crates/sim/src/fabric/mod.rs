@@ -1,6 +1,6 @@
 //! The simulated fabric: one [`World`], and for each process a [`Port`] into it.
 //!
-//! It holds the engine to the letter of [`Fabric`](shoal_engine::Fabric)'s contract, and panics where production would quietly
+//! It holds the engine to the letter of [`Fabric`](shoal_wire::Fabric)'s contract, and panics where production would quietly
 //! misbehave: on overlapping copies, oversized frames, and memory that is used after its time.
 //!
 //! Frames between nodes go through the production channels. Only what is below those is simulated:
@@ -32,17 +32,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::wire::{self, Header};
-use shoal_engine::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Staging,
-    StagingClaim, Transfer, Transport,
-};
-use shoal_os::Region;
-use shoal_plan::Lane;
-use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
-use shoal_transport::channel::{self, Arrival};
-use shoal_transport::link::Span;
-
 pub(crate) use agenda::Agenda;
 pub use agents::{BUDGET_SECONDS, PacketCounts};
 use channels::Channels;
@@ -53,6 +42,15 @@ use memory::{Owner, RUBBISH};
 pub use network::Packets;
 use network::Route;
 use rings::Frame;
+use shoal_os::Region;
+use shoal_plan::Lane;
+use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
+use shoal_transport::channel::{self, Arrival};
+use shoal_transport::link::Span;
+use shoal_wire::{
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, Process, SharedMemory, Sources, Staging,
+    StagingClaim, Transfer, Transport,
+};
 pub use world::{Damage, OUTAGE_DEADLINE};
 use world::{Happening, SharedSegment};
 pub(crate) use world::{Host, SERVICE_REACTION, World};
@@ -172,7 +170,9 @@ impl Port {
         self.handle(to, header.length());
         let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
         let is_sealed = || {
-            payload.is_empty() || header.is_zero_copy() || header.payload_checksum == wire::checksum(&payload)
+            payload.is_empty()
+                || header.is_zero_copy()
+                || header.payload_checksum == shoal_wire::checksum(&payload)
         };
         assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
         world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
@@ -190,7 +190,7 @@ impl Port {
     /// Returns whether the source was still held.
     fn let_go_of_source(&mut self, transfer: Transfer) -> bool {
         let Some((memory, offset, header)) = self.unreleased.remove(&transfer.id) else { return false };
-        let checksum = wire::checksum(&memory.read(offset, header.length()));
+        let checksum = shoal_wire::checksum(&memory.read(offset, header.length()));
         assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
         true
     }
@@ -231,7 +231,7 @@ impl Port {
 
     /// Spends the time that it takes to send or receive a frame.
     fn handle(&self, peer: Process, bytes: usize) {
-        self.work(wire::HEADER_BYTES + bytes);
+        self.work(shoal_wire::HEADER_BYTES + bytes);
         let world = &mut *self.world.borrow_mut();
         if !world.is_local(self.me, peer) {
             world.spend(self.me, world.hardware.message_cost);
@@ -277,7 +277,7 @@ impl Port {
     }
 }
 
-impl shoal_engine::Memory for Port {
+impl shoal_wire::Memory for Port {
     type Region = Memory;
     type Operator = Operator;
 
@@ -329,7 +329,7 @@ impl shoal_engine::Memory for Port {
     }
 
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
-        wire::checksum(&from.0.read(from.1, bytes))
+        shoal_wire::checksum(&from.0.read(from.1, bytes))
     }
 
     fn is_scattered(&self, memory: &Memory) -> bool {
@@ -352,7 +352,7 @@ impl shoal_engine::Memory for Port {
         self.copy(At(copy, 0), At(buffer, 0), bytes.min(buffer.size_bytes()));
     }
 
-    shoal_engine::plain_answers!(tidy, extend_checksum, copy_and_checksum);
+    shoal_wire::plain_answers!(tidy, extend_checksum, copy_and_checksum);
 }
 
 impl SharedMemory for Port {
@@ -465,7 +465,7 @@ impl SharedMemory for Port {
         stands
     }
 
-    shoal_engine::plain_answers!(map_segment);
+    shoal_wire::plain_answers!(map_segment);
 }
 
 impl Transport<Memory> for Port {
@@ -604,7 +604,7 @@ impl Transport<Memory> for Port {
         !self.world.borrow().hosts[self.me].backlogged.is_empty() || self.channels.has_backlog()
     }
 
-    shoal_engine::plain_answers!(takes_zero_copy);
+    shoal_wire::plain_answers!(takes_zero_copy);
 }
 
 impl Control for Port {

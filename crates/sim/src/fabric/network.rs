@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use super::world::{Happening, NODE_LATENCY, World};
 

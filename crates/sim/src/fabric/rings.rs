@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::Process;
-use shoal_engine::wire::{HEADER_BYTES, Header};
+use shoal_wire::{HEADER_BYTES, Header, Process};
 
 use super::network::Route;
 use super::world::{Happening, NODE_LATENCY, World};

@@ -8,8 +8,8 @@ use std::io::ErrorKind;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_transport::link::{Ending, Interest};
+use shoal_wire::Process;
 
 use super::network::Route;
 use super::tcp::{Acknowledgement, Flow, Transmission};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::{Mapped, Staging, StagingClaim};
+use shoal_wire::{Mapped, Staging, StagingClaim};
 
 use super::memory::{Memory, Owner};
 

@@ -4,11 +4,10 @@ use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE, LINK_TIMEOUT};
-use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Event, Sources, Transport};
 use shoal_plan::Lane;
 use shoal_transport::channel::limits::{LONGEST_STANDBY_DELAY, LONGEST_TICK, TICK};
+use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE, LINK_TIMEOUT};
+use shoal_wire::{At, CommId, Event, Header, Sources, Transport};
 
 use super::agents::Holder;
 use super::{Damage, Hardware, Port, Weather, World};

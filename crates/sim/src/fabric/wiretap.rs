@@ -5,10 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
-use shoal_engine::{CommId, Process};
 use shoal_transport::channel::record::{BARE, PREFIX_BYTES, Prefix};
 use shoal_transport::link::HELLO_BYTES;
+use shoal_wire::{CommId, Header, Process};
 
 use super::network::Route;
 use super::sockets::SocketId;

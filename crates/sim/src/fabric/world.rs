@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::{AgentConfig, Group, Process};
+use shoal_agent::AgentConfig;
+use shoal_engine::Group;
 use shoal_plan::RankMap;
 use shoal_transport::directory::{Directory, Vacancies};
+use shoal_wire::Process;
 
 use super::agenda::Agenda;
 use super::agents::Agency;

@@ -1,7 +1,8 @@
 //! The workload's acts that fill the engine's tables: floods of messages, crowds of groups, and exchanges of every kind.
 
-use shoal_engine::{Buffer, CommId, Engine, Outcome, SendMode, Subtask, Tag};
+use shoal_engine::{Engine, Outcome, SendMode, Subtask};
 use shoal_plan::{Call, Rank};
+use shoal_wire::{Buffer, CommId, Tag};
 
 use super::history::{Activity, Meeting, TeamId};
 use super::script::{self, Crowd, Flood, Means, Swap};

@@ -7,8 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::{Backlog, Error, Process};
+use shoal_engine::{Backlog, Error};
 use shoal_plan::Call;
+use shoal_wire::Process;
 
 use super::schedule::{Cue, Fault, Misdeed};
 use crate::Setup;

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::{Admission, Process};
+use shoal_agent::Admission;
 use shoal_plan::Layout;
+use shoal_wire::Process;
 
 use super::oracles::PROMISED_FOR_VOTES;
 use super::outages::{Habits, Record, live};

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::{Error, ErrorKind, Process};
+use shoal_engine::{Error, ErrorKind};
+use shoal_wire::Process;
 
 use super::Tally;
 use super::budget::control_stays_within_budget;

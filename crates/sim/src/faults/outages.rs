@@ -9,8 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome, Request};
 use shoal_plan::{Call, Layout};
+use shoal_wire::{CommId, Process};
 
 use super::oracles::PROMISED_FOR_VOTES;
 use super::schedule::{self, Fault};

@@ -8,7 +8,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::history::{History, Incident};
 use super::{FIRST_WITH_BLACK_HOLES, FIRST_WITH_WEATHER, time_between};

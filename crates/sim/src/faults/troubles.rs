@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::history::{History, Incident, Team};
 use super::schedule::{Fault, Misdeed, SHORT_PAUSE, links};

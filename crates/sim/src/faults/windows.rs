@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shoal_engine::{At, Buffer, Error, Process, Sequel, Server};
+use shoal_engine::{Error, Sequel, Server};
 use shoal_plan::{Call, Rank};
+use shoal_wire::{At, Buffer, Process};
 
 use super::history::Activity;
 use super::script::{self, Access, Epoch, Verb};

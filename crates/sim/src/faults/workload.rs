@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashSet;
-use shoal_engine::{Backlog, CommId, Engine, Error, ErrorKind, Outcome, Process, Request, SendMode};
+use shoal_engine::{Backlog, Engine, Error, ErrorKind, Outcome, Request, SendMode};
 use shoal_plan::{Call, Rank};
+use shoal_wire::{CommId, Process};
 
 use super::history::{Activity, Decision, History, Incident, Meeting, Processes, TeamId, Verdict, Wait};
 use super::reckoning::Reckoning;

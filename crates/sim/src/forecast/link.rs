@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use super::hardware::{FREE, FREED_PACKETS, SEGMENT_BYTES};
 use super::port::Arrival;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_engine::Counter;
 use shoal_plan::Layout;
+use shoal_wire::Counter;
 
 use super::hardware::SHAPER_TIMER;
 use super::link::{Link, Packet, Way};

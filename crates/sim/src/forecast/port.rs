@@ -6,10 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
+use shoal_wire::{
+    At, Control, Counter, Event, ExposedBuffer, HEADER_BYTES, Header, Process, SharedMemory, Sources,
+    Transport,
+};
 
 use super::hardware::{
     COLD_CHECKSUM, COPY, JITTER_PERCENT, Noise, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
@@ -167,7 +169,7 @@ impl Port {
     }
 }
 
-impl shoal_engine::Memory for Port {
+impl shoal_wire::Memory for Port {
     type Region = Memory;
     type Operator = ();
 
@@ -203,7 +205,7 @@ impl shoal_engine::Memory for Port {
         0
     }
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         tidy,
         copy_uncached,
         store_fence,
@@ -251,7 +253,7 @@ impl SharedMemory for Port {
         false
     }
 
-    shoal_engine::plain_answers!(map_segment, lease_staging, end_lease, is_leased, count_leading, is_waiting);
+    shoal_wire::plain_answers!(map_segment, lease_staging, end_lease, is_leased, count_leading, is_waiting);
 }
 
 impl Transport<Memory> for Port {
@@ -298,7 +300,7 @@ impl Transport<Memory> for Port {
         false
     }
 
-    shoal_engine::plain_answers!(
+    shoal_wire::plain_answers!(
         send_in_place,
         takes_zero_copy,
         release,
@@ -322,5 +324,5 @@ impl Control for Port {
     /// Nothing fails in a forecast, so it has no agents.
     fn publish_report(&mut self, _: &[u8]) {}
 
-    shoal_engine::plain_answers!(introduce, has_other_callers);
+    shoal_wire::plain_answers!(introduce, has_other_callers);
 }

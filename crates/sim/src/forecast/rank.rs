@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Control, Engine, Invocation, Request, SendMode, Sources};
+use shoal_engine::{Engine, Invocation, Request, SendMode};
 use shoal_plan::Call;
+use shoal_wire::{Buffer, Control, Sources};
 
 use super::port::{Memory, Port};
 use super::{Record, Trial};

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{
-    Buffer, CommId, Engine, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode, Subtask,
-};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode, Subtask};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId};
 
 const SIZE: usize = 12;
 const SECOND: Duration = Duration::from_secs(1);

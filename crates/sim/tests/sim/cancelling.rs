@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Buffer, Engine, Outcome, SendMode};
+use shoal_engine::{Engine, Outcome, SendMode};
 use shoal_plan::Layout;
 use shoal_sim::fabric::{Hardware, Memory};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::Buffer;
 
 const LIMIT: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);

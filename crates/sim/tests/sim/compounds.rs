@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use shoal_engine::limits::{OVERDRAFTS, SEND_BUFFER_BYTES, UNEXPECTED_BYTES};
-use shoal_engine::{Buffer, CommId, Error, ErrorKind, Outcome, PeerComm, SendMode, Subtask};
+use shoal_engine::{Error, ErrorKind, Outcome, PeerComm, SendMode, Subtask};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId};
 
 const SIZE: usize = 6;
 const PROMISED: Duration = Duration::from_secs(10);

@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::iter::once;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Memory as _, Outcome, Request, SendMode};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome, Request, SendMode};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId, Memory as _};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LIMIT: Duration = Duration::from_secs(20);

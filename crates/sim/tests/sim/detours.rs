@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{CommId, Error, ErrorKind, Outcome};
+use shoal_engine::{Error, ErrorKind, Outcome};
 use shoal_plan::{Call, Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 

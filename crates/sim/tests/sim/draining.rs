@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, CommId, Engine, ErrorKind, SendMode, Tag};
+use shoal_engine::{Engine, ErrorKind, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId, Tag};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LIMIT: Duration = Duration::from_secs(60);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine};
+use shoal_engine::Engine;
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::Buffer;
 
 #[test]
 fn a_partitioned_send_is_abandoned_though_its_receive_has_yet_to_be_made() {

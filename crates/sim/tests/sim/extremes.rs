@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{CommId, Membership, Outcome};
+use shoal_engine::{Membership, Outcome};
 use shoal_plan::{Call, Layout, Node};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_engine::{CommId, Engine, Process, SendMode};
+use shoal_engine::{Engine, SendMode};
 use shoal_plan::Layout;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{CommId, Process};
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Request, SendMode};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome, Request, SendMode};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(10);

@@ -7,13 +7,13 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{
-    Buffer, CommId, Error, ErrorKind, Form, Group, IntercommColl, Operator, Outcome, PartialPeerComm,
-    PeerComm, Request, Role,
+    Error, ErrorKind, Form, Group, IntercommColl, Operator, Outcome, PartialPeerComm, PeerComm, Request, Role,
 };
 use shoal_plan::{Call, Collective, Counts, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::reference::Operator::Mix;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId};
 
 const SIZE: usize = 13;
 const PROMISED: Duration = Duration::from_secs(10);

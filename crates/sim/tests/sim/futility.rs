@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{CommId, ErrorKind, Outcome};
+use shoal_engine::{ErrorKind, Outcome};
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::{Caller, Setup, Simulation, faults};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const RANKS: usize = 3;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{CommId, Error, ErrorKind, Outcome};
+use shoal_engine::{Error, ErrorKind, Outcome};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SIZE: usize = 12;
 const SECOND: Duration = Duration::from_secs(1);

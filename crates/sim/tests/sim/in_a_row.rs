@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{CommId, Outcome};
+use shoal_engine::Outcome;
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Damage, Setup, Simulation};
+use shoal_wire::CommId;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const FIRST_FAULT: Duration = Duration::from_secs(1);

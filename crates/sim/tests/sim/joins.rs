@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Admission, Engine, Outcome};
+use shoal_agent::Admission;
+use shoal_engine::{Engine, Outcome};
 use shoal_plan::{Call, Layout};
 use shoal_sim::faults::{self, FIRST_WITH_JOINS, Tally};
 use shoal_sim::{Setup, Simulation};

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, ErrorKind, Outcome, SendMode};
+use shoal_engine::{Engine, ErrorKind, Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::cases::{SINGLE_COPY_RANKS, with_single_copy};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::Buffer;
 
 const LIMIT: Duration = Duration::from_secs(60);
 const BYTES: usize = 4 << 20;

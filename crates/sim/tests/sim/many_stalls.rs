@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Outcome, SendMode};
+use shoal_engine::{Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(10);

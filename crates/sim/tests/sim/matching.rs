@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Buffer, Engine, Outcome, SendMode, Subtask, Tag};
+use shoal_engine::{Engine, Outcome, SendMode, Subtask};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, Tag};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);

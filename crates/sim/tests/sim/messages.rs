@@ -8,11 +8,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::limits::{EAGER_BYTES, UNEXPECTED_BYTES};
-use shoal_engine::{CommId, Engine, Envelope, Outcome, SendMode, Tag};
+use shoal_engine::{Engine, Outcome, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::cases::Placement;
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{CommId, Envelope, Tag};
 
 const TAGS: Tag = 4;
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{CommId, Engine, Error, Outcome, PeerComm, Request};
+use shoal_engine::{Engine, Error, Outcome, PeerComm, Request};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SIZE: usize = 13;
 /// It has a node to itself, which damage to its data cuts off.

@@ -3,10 +3,11 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Subtask};
+use shoal_engine::{Engine, Error, ErrorKind, Subtask};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId};
 
 fn simulate(program: impl AsyncFn(&Caller, CommId) + Sync) {
     for seed in 0..4 {

@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::OUTAGE_DEADLINE;
 use shoal_sim::faults::{self, FIRST_WITH_OUTAGES, Tally};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -480,7 +481,7 @@ fn a_window_outlives_a_silence_that_ends_just_after_the_first_call() {
             caller.compute(15 * SECOND).await;
             for _ in 0..10 {
                 caller.with(|engine| {
-                    engine.progress(shoal_engine::Sources::All);
+                    engine.progress(shoal_wire::Sources::All);
                     engine.watch_window(world, shoal_engine::WindowUse::Sync);
                 });
                 caller.compute(SECOND / 2).await;

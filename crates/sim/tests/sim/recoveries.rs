@@ -4,9 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Engine, ErrorKind, Outcome, PeerComm};
+use shoal_engine::{Engine, ErrorKind, Outcome, PeerComm};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(30);

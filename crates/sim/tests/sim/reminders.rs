@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode};
+use shoal_engine::{Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SIZE: usize = 12;
 const SECOND: Duration = Duration::from_secs(1);

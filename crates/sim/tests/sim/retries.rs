@@ -5,9 +5,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{CommId, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, Tag};
+use shoal_engine::{Error, ErrorKind, Outcome, PartialPeerComm, PeerComm};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{CommId, Tag};
 
 const SIZE: usize = 12;
 const CALLS: u8 = 6;

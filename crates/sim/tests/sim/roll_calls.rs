@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::{CommId, Error, ErrorKind};
+use shoal_engine::{Error, ErrorKind};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::CommId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(10);

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{ErrorKind, Outcome, Process};
+use shoal_engine::{ErrorKind, Outcome};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::Process;
 
 const SECOND: Duration = Duration::from_secs(1);
 const WORKERS: usize = 12;

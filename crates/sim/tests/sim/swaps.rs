@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, SendMode, Subtask};
+use shoal_engine::{SendMode, Subtask};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::Buffer;
 
 const FAULT_AT: Duration = Duration::from_secs(2);
 const PROMISED: Duration = Duration::from_secs(10);

@@ -9,7 +9,6 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use shoal_engine::wire;
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -103,7 +102,7 @@ impl Pool {
     /// Makes a record of a datagram's contents, unless the payload fails its checksum.
     #[inline]
     pub(super) fn record_of(&mut self, prefix: Prefix, payload: &[u8]) -> Option<Record> {
-        if !payload.is_empty() && wire::checksum(payload) != prefix.header.payload_checksum {
+        if !payload.is_empty() && shoal_wire::checksum(payload) != prefix.header.payload_checksum {
             return None;
         }
         let (buffer, index) = self.take();
@@ -313,7 +312,7 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use shoal_engine::wire::Header;
+    use shoal_wire::Header;
     use zerocopy::IntoBytes;
 
     use super::*;

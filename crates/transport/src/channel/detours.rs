@@ -14,8 +14,8 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,

@@ -11,7 +11,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
+use shoal_wire::Header;
 
 use super::limits::{
     BURST_FRAMES, BURST_GAP, COALESCED_BYTES, COALESCED_FRAME_BYTES, COALESCED_GAP, FLOOD_BURST_FRAMES,

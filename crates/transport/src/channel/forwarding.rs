@@ -20,10 +20,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::wire::Header;
-use shoal_engine::{CommId, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::{CommId, Header, Process};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;

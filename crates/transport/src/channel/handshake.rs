@@ -18,9 +18,9 @@
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::deframer::End;

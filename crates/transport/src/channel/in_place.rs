@@ -1,11 +1,10 @@
-//! Sending from the caller's memory and receiving into it, as [`Transport`](shoal_engine::Transport) describes.
+//! Sending from the caller's memory and receiving into it, as [`Transport`](shoal_wire::Transport) describes.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Transfer};
 use shoal_os::Region;
+use shoal_wire::{At, Header, Transfer};
 
 use super::deframer::Record;
 use super::{Arrival, Channels, Route};
@@ -61,7 +60,7 @@ impl From<Transfer> for Route {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// See [`Transport::send_in_place`](shoal_engine::Transport::send_in_place). The source is kept if the frame can be written at once.
+    /// See [`Transport::send_in_place`](shoal_wire::Transport::send_in_place). The source is kept if the frame can be written at once.
     pub fn send_in_place(
         &mut self,
         transfer: Transfer,
@@ -73,14 +72,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.send_from(transfer.into(), header, payload, Some((transfer, source)))
     }
 
-    /// See [`Transport::release`](shoal_engine::Transport::release).
+    /// See [`Transport::release`](shoal_wire::Transport::release).
     pub fn release(&mut self, transfer: Transfer) {
         if let Some(channel) = self.channels.get_mut(&transfer.into()) {
             channel.outbox.copy_payload(transfer, &mut self.cx.store);
         }
     }
 
-    /// See [`Transport::post`](shoal_engine::Transport::post). It takes any buffer that is not scattered.
+    /// See [`Transport::post`](shoal_wire::Transport::post). It takes any buffer that is not scattered.
     pub fn post(&mut self, transfer: Transfer, header: &Header, At(region, offset): At<Region>) -> bool {
         if region.is_scattered() {
             return false;
@@ -94,7 +93,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         true
     }
 
-    /// See [`Transport::cancel`](shoal_engine::Transport::cancel).
+    /// See [`Transport::cancel`](shoal_wire::Transport::cancel).
     pub fn cancel(&mut self, transfer: Transfer) {
         let route = transfer.into();
         // A frame that is read in place is the only one of its read, and is handed out as soon as it is whole. So only

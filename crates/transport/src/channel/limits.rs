@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub use shoal_engine::limits::LINK_TIMEOUT;
+pub use shoal_wire::limits::LINK_TIMEOUT;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shoal_engine::{BrokenLink, Process};
+use shoal_wire::{BrokenLink, Process};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::Channels;
@@ -157,7 +157,7 @@ impl LinkTests {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// See [`Transport::test_links`](shoal_engine::Transport::test_links).
+    /// See [`Transport::test_links`](shoal_wire::Transport::test_links).
     pub fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
         let (now, LinkTests { awaited, looked_at, void_trials, without_socket }) =
             (self.cx.clock.now(), std::mem::take(&mut self.link_tests));

@@ -12,8 +12,8 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use super::limits::{
     BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,

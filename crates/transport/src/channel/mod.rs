@@ -44,10 +44,9 @@ use std::time::Duration;
 use std::{io, mem};
 
 use rustc_hash::FxHashMap;
-use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Event, PeerMap, Process, Sources, Transfer};
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::{At, CommId, Event, Header, PeerMap, Process, Sources, Transfer};
 
 use self::accept::PendingAccept;
 use self::connect_limit::ConnectLimit;
@@ -403,7 +402,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.has_backlog() || self.cx.link.is_sending()
     }
 
-    /// See [`Transport::is_stuck`](shoal_engine::Transport::is_stuck).
+    /// See [`Transport::is_stuck`](shoal_wire::Transport::is_stuck).
     pub fn is_stuck(&self, peer: Process) -> bool {
         let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
         channels.any(|channel| {
@@ -413,7 +412,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         })
     }
 
-    /// See [`Transport::longest_stall`](shoal_engine::Transport::longest_stall).
+    /// See [`Transport::longest_stall`](shoal_wire::Transport::longest_stall).
     pub fn longest_stall(&self) -> Option<(Process, Duration)> {
         let is_in_doubt = |it: &Channel<_>| {
             it.watchdog.doubts_path()

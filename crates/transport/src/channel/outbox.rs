@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
-use shoal_engine::{CommId, Transfer};
 use shoal_os::{Region, drop_with_pages};
+use shoal_wire::{CommId, Header, Transfer};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::limits::{ACK_BYTES, IN_PLACE_ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};

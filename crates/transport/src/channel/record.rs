@@ -1,6 +1,6 @@
 //! What a connection carries after its handshake: *records*, each a prefix and, as a rule, a frame's payload.
 
-use shoal_engine::wire::{self, HEADER_BYTES, Header};
+use shoal_wire::{HEADER_BYTES, Header};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// The size of a [`Prefix`].
@@ -43,7 +43,7 @@ impl Prefix {
     /// A prefix with its checksum.
     #[inline]
     pub fn new(number: u32, ack: u32, flags: u32, header: Header) -> Self {
-        Self { number, ack, flags, checksum: wire::checksum([number, ack, flags].as_bytes()), header }
+        Self { number, ack, flags, checksum: shoal_wire::checksum([number, ack, flags].as_bytes()), header }
     }
 
     /// A record with no frame.

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_os::Region;
+use shoal_wire::Process;
 
 use super::handshake::{Claim, FILLER, Hello, NO_ROOM, TURNED_AWAY};
 use super::limits::{

@@ -3,10 +3,9 @@
 use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
-use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Process, Transfer};
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::{At, CommId, Header, Process, Transfer};
 use zerocopy::IntoBytes;
 
 use super::connect_limit::Ticket;

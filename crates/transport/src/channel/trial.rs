@@ -17,9 +17,9 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use zerocopy::IntoBytes;
 
 use super::Context;

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::{Admission, Agent, Newcomer};
+use shoal_agent::{Admission, Agent, Newcomer};
 use shoal_os::descriptor::await_input;
 
 use super::NodeControl;

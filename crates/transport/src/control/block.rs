@@ -17,9 +17,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_engine::Vitals;
-use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
+use shoal_agent::Vitals;
 use shoal_os::{Region, life};
+use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
 use super::limits::{LEASE_DOUBLINGS, QUEUE_MESSAGES};

@@ -5,9 +5,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_engine::limits::HEARTBEAT_PERIOD;
-use shoal_engine::{Agent, AgentConfig};
+use shoal_agent::{Agent, AgentConfig};
 use shoal_report::links::Path;
+use shoal_wire::limits::HEARTBEAT_PERIOD;
 
 use super::NodeControl;
 use super::block::{HolderBuffers, Lease, MessageQueue};

@@ -35,7 +35,7 @@ impl Pair {
                 secret,
                 spares: 0,
                 timeouts: true,
-                outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+                outage_deadline: shoal_agent::OUTAGE_DEADLINE,
                 emulated_network,
             };
             let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
@@ -126,7 +126,7 @@ fn a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival() {
         secret,
         spares: 0,
         timeouts: true,
-        outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+        outage_deadline: shoal_agent::OUTAGE_DEADLINE,
         emulated_network: None,
     };
     let control = NodeControl::new(ControlFiles::create(2, socket).unwrap(), setup);
@@ -137,6 +137,6 @@ fn a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival() {
     let woke_at = block.now();
     assert!(holder.wait());
     assert!(block.take_lease(lapsed, Some(1), &mut rivals).unwrap().is_none(), "the queue is lost");
-    assert!(block.lapsed_lease(woke_at + shoal_engine::limits::LEASE - Duration::from_nanos(1)).is_none());
+    assert!(block.lapsed_lease(woke_at + shoal_wire::limits::LEASE - Duration::from_nanos(1)).is_none());
     assert!(holder.turn().unwrap());
 }

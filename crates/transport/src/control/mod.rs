@@ -1,4 +1,4 @@
-//! Running a node's [`Agent`](shoal_engine::Agent) among real processes. docs/design/agent.md has the lease's diagram.
+//! Running a node's [`Agent`](shoal_agent::Agent) among real processes. docs/design/agent.md has the lease's diagram.
 //!
 //! The processes of a node share a control block, a UDP socket and an eventfd. Each has a
 //! [`HeartbeatThread`], which beats in the block. One of those threads holds the *lease* and drives the
@@ -28,9 +28,10 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
-use shoal_engine::limits::HEARTBEAT_PERIOD;
-use shoal_engine::{Process, Vitals};
+use shoal_agent::Vitals;
 use shoal_os::descriptor::{Checked, await_input};
+use shoal_wire::Process;
+use shoal_wire::limits::HEARTBEAT_PERIOD;
 use socket2::Socket;
 
 pub use self::application::{Reception, apply};
@@ -189,7 +190,7 @@ impl NodeControl {
         Ok(())
     }
 
-    /// Whether the node's agent, which nobody may be driving, [has seen the job die](shoal_engine::Agent::is_job_lost).
+    /// Whether the node's agent, which nobody may be driving, [has seen the job die](shoal_agent::Agent::is_job_lost).
     pub fn is_job_lost(&self) -> bool {
         let mut buffers = HolderBuffers::default();
         Driver::take_over(self, None, &mut buffers)

@@ -7,10 +7,10 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::{RecvFlags, recvfrom};
-use shoal_engine::Agent;
-use shoal_engine::limits::HEARTBEAT_PERIOD;
-use shoal_engine::wire::checksum;
+use shoal_agent::Agent;
 use shoal_os::descriptor::await_input;
+use shoal_wire::checksum;
+use shoal_wire::limits::HEARTBEAT_PERIOD;
 
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
 use super::messages::Author;

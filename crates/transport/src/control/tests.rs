@@ -7,8 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::fstat;
-use shoal_engine::limits::LEASE;
 use shoal_os::life;
+use shoal_wire::limits::LEASE;
 
 use super::arena::DoubleBuffer;
 use super::block::{Block, HolderBuffers, Lease};

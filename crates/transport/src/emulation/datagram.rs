@@ -1,7 +1,7 @@
 //! A channel's datagram on an emulated link. It crosses loopback at once, with a trailer that says when it may be seen.
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Port, now_ns};

@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::Port;
 use super::limits::{CUT_POLL, DATAGRAM_QUEUE_NS};

@@ -5,9 +5,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shoal_engine::Process;
-use shoal_engine::wire::HEADER_BYTES;
 use shoal_plan::Lane;
+use shoal_wire::{HEADER_BYTES, Process};
 
 use super::limits::{DATAGRAM_QUEUE_NS, INTERLEAVED_BYTES, PACKET_BYTES, RTO_NS, SYN_BYTES};
 use super::network::{Conditions, EmulatedNetwork, Field, Way};

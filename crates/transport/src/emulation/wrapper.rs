@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_wire::Process;
 use zerocopy::FromBytes;
 
 use super::datagram::{self, STAMPED_BYTES, Trailer};

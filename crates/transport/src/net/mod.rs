@@ -7,8 +7,8 @@ mod tests;
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
-use shoal_engine::Transport;
 use shoal_os::Region;
+use shoal_wire::Transport;
 
 pub use self::tcp::NetworkSetup;
 pub use crate::channel::Losses;

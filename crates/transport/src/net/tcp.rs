@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
-use shoal_engine::wire::Header;
-use shoal_engine::{At, BrokenLink, Event, Process, Sources, Transfer, Transport};
 use shoal_os::Region;
 use shoal_os::descriptor::{await_input, limit_with_room};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_wire::{At, BrokenLink, Event, Header, Process, Sources, Transfer, Transport};
 
 use super::{Endpoint, Losses, Network, accept_queues};
 use crate::channel::limits::{Caps, TICK};

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
-use shoal_engine::Process;
 use shoal_os::libfabric::Address;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
 use super::Context;

@@ -24,8 +24,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use zerocopy::IntoBytes;
 
 pub use self::device::Device;

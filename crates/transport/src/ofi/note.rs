@@ -1,7 +1,7 @@
 //! What the two ends of a stream tell each other on its TCP connection.
 
-use shoal_engine::Process;
 use shoal_os::libfabric::NAME_BYTES;
+use shoal_wire::Process;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::device::Name;

@@ -13,9 +13,9 @@ use std::time::Duration;
 use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
 use rustix::net::{self, SendAncillaryBuffer, SendFlags, SocketFlags};
-use shoal_engine::Process;
 use shoal_os::Splicer;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 use socket2::{Domain, Socket};
 
 use self::endpoint::{Endpoint, SocketOptions};

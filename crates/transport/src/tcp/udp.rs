@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use rustix::net::{self, RecvFlags, SendFlags};
-use shoal_engine::Process;
 use shoal_os::descriptor::above_standard;
+use shoal_wire::Process;
 use socket2::{Domain, Socket, Type};
 
 use super::endpoint::mark_urgent;

@@ -12,81 +12,14 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use shoal_agent::control::{StallQuery, Topic};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, FailedCreate, Failure, Origin, RangeSet};
 
-use crate::agent::control::{StallQuery, Topic};
-use crate::comm::group::SERIAL_BITS;
 use crate::comm::peer_table::PeerTable;
-use crate::error::{Cause, Failure};
 use crate::limits::{FAILED_CREATES, NEW_COMM_DOUBT, REPORTED_DOUBTS, STRANGERS_LULL};
-use crate::range_set::RangeSet;
 use crate::worker::Worker;
-use crate::{CommId, Engine, Error, Fabric};
-
-/// Where a communicator's id holds the attempt's number, and the last attempt that it tells apart.
-const ATTEMPT_SHIFT: u32 = SERIAL_BITS + 2;
-const LAST_ATTEMPT: u64 = 255;
-
-/// A call that makes communicators, as all who take part can name it beforehand.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    call: CommId,
-    /// For calls without a number: higher than the attempt of any such call that has failed for a member.
-    pub attempt: u32,
-}
-
-impl Origin {
-    /// The collective with this number.
-    pub fn collective(parent: CommId, number: u64) -> Self {
-        Self { call: parent.child([number, 0]), attempt: 0 }
-    }
-
-    /// The agreement with this number.
-    pub fn agreement(parent: CommId, number: u64) -> Self {
-        Self { call: parent.successor(number), attempt: 0 }
-    }
-
-    /// The id of a communicator that this call makes. The id shows which call that is, so a process that is making one
-    /// communicator can tell that it will never have another. `serial` is a colour, or a count of calls that are
-    /// otherwise alike.
-    pub fn name(self, serial: u64) -> CommId {
-        let offset = self.counted_attempt() << ATTEMPT_SHIFT | (serial % (1 << SERIAL_BITS));
-        CommId(self.call.0.wrapping_add(offset))
-    }
-
-    /// Whether this call, which other members may count as a later attempt, can make `id` or the intercommunicator of
-    /// which `id` is one group. It errs towards yes, once in 65,536 times.
-    pub fn may_name(self, id: CommId) -> bool {
-        (self.counted_attempt()..=LAST_ATTEMPT).contains(&(id.0.wrapping_sub(self.call.0) >> ATTEMPT_SHIFT))
-    }
-
-    fn counted_attempt(self) -> u64 {
-        u64::from(self.attempt).min(LAST_ATTEMPT)
-    }
-}
-
-/// A call that left this process without a communicator.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct FailedCreate {
-    origin: Origin,
-    /// The failure, with processes in place of ranks.
-    failure: Option<Failure>,
-}
-
-impl FailedCreate {
-    fn concerns(&self, origin: &Origin) -> bool {
-        self.origin.call == origin.call && self.origin.attempt >= origin.attempt
-    }
-
-    /// The failure in the ranks of `peer_table`, if it was the call `origin` that failed.
-    pub fn failure_of(&self, origin: &Origin, peer_table: &PeerTable) -> Option<Failure> {
-        let failure = self.failure.filter(|_| self.concerns(origin))?;
-        let [culprit, witness] =
-            [failure.culprit, failure.witness].map(|process| peer_table.group.rank_of(process));
-        Some(Failure { culprit: culprit?, witness: witness?, ..failure })
-    }
-}
+use crate::{Engine, Error};
 
 /// The communicators that a member may lack without knowing their ids.
 #[derive(Default)]
@@ -259,4 +192,12 @@ fn explain(peer_table: &PeerTable, member: Rank, failure: Option<Failure>) -> Fa
         Some(Failure { culprit: culprit?, witness: witness?, ..failure })
     });
     own.unwrap_or(peer_table.blame(member, Cause::Unmade { blamed: failure.map(|failure| failure.culprit) }))
+}
+
+/// The failure in the ranks of `peer_table`, if it was the call `origin` that failed.
+pub(crate) fn failure_of(failed: &FailedCreate, origin: &Origin, peer_table: &PeerTable) -> Option<Failure> {
+    let failure = failed.failure.filter(|_| failed.concerns(origin))?;
+    let [culprit, witness] =
+        [failure.culprit, failure.witness].map(|process| peer_table.group.rank_of(process));
+    Some(Failure { culprit: culprit?, witness: witness?, ..failure })
 }

@@ -21,22 +21,22 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
+use shoal_wire::limits::SILENCE;
+use shoal_wire::{Buffer, Cause, CommId, Fabric, Failure, Origin, Place, Process, RollCall, Tag, Title};
 
 use super::invalid::{Address, is_invalid_create};
 use super::query::{CreateQuestion, Schedule};
 use super::retractions::Retraction;
-use super::roll_call::{Place, RollCall, Title};
 use crate::comm::create::PendingCreate;
-use crate::comm::create::failed::Origin;
-use crate::error::{Cause, Failure, Finding};
+use crate::error::Finding;
 use crate::limits::{
     CREATE_FROM_GROUP_RADIX, FROM_GROUP_MESSAGE_BYTES, FROM_GROUP_QUERY_PERIOD, LEADER_QUERY_PERIOD,
-    OUTDATED_CREATE_WAIT, ROLL_CALL_AFTER, SILENCE, STALL,
+    OUTDATED_CREATE_WAIT, ROLL_CALL_AFTER, STALL,
 };
 use crate::task::deadline::StallDeadline;
 use crate::task::{Ending, Work, control_message};
 use crate::worker::Worker;
-use crate::{Buffer, CommId, Engine, Fabric, Group, Outcome, Process, Request, SendMode, Tag};
+use crate::{Engine, Group, Outcome, Request, SendMode};
 
 pub(crate) const CALL: &str = "making a group";
 

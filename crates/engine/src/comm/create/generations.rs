@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Failure, RangeSet};
 
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
-use crate::range_set::RangeSet;
 use crate::worker::Worker;
-use crate::{CommId, Engine, Fabric, Group, Request};
+use crate::{Engine, Group, Request};
 
 /// For each peer of the job's communicator: when it last could not be reached, and why.
 pub(crate) type Lapses = FxHashMap<Rank, (Duration, Failure)>;

@@ -13,20 +13,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Call, Collective, Rank};
+use shoal_wire::{At, Buffer, Cause, CommId, Fabric, Failure, Origin, Process, Signature, Tag};
 
 use super::invalid::{Address, is_invalid_create};
 use super::query::{CreateQuestion, Schedule};
 use crate::comm::create::PendingCreate;
-use crate::comm::create::failed::Origin;
-use crate::error::{Cause, Complaint, Failure};
+use crate::error::Complaint;
 use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_QUERY_PERIOD, STALL};
 use crate::task::deadline::StallDeadline;
 use crate::task::{Ending, Work, control_message};
-use crate::wire::signature::Signature;
-use crate::{
-    At, Buffer, CommId, Engine, Error, ErrorKind, Fabric, Group, Invocation, Outcome, Process, Request,
-    SendMode, Tag,
-};
+use crate::{Engine, Error, ErrorKind, Group, Invocation, Outcome, Request, SendMode};
 
 const CALL: &str = "joining two groups";
 

@@ -10,13 +10,13 @@
 use std::collections::BTreeMap;
 
 use shoal_plan::Rank;
+use shoal_wire::{Fabric, Process};
 
 use crate::comm::Comm;
 use crate::error::Finding;
 use crate::fault::Answer;
 use crate::limits::{FORETOLD_CONNECTIONS, LEADERS_INFORMANTS};
 use crate::worker::Worker;
-use crate::{Fabric, Process};
 
 /// A communicator's record of its connections, which are numbered from 1.
 #[derive(Default)]

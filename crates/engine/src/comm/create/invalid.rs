@@ -14,15 +14,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_plan::Rank;
+use shoal_wire::{CommId, Fabric, Process, RangeSet, Tag, Title, create_tag, hash};
 
-use super::roll_call::Title;
 use crate::limits::INVALID_CREATES;
-use crate::p2p::{Pattern, create_tag};
-use crate::range_set::RangeSet;
+use crate::p2p::Pattern;
 use crate::task::control_message;
-use crate::{
-    CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request, SendMode, Tag, hash,
-};
+use crate::{Engine, Error, ErrorKind, Group, Outcome, Request, SendMode};
 
 /// Which call a control message belongs to. Only those of a from-group creation go by the job's communicator.
 #[derive(Clone, Copy, PartialEq)]

@@ -18,12 +18,12 @@ pub(crate) mod roll_call;
 
 use std::sync::Arc;
 
-use self::failed::Origin;
+use shoal_wire::{CommId, Fabric, Origin, Signature};
+
 use crate::comm::peer_table::PeerTable;
 use crate::comm::{Comm, CommState};
 use crate::limits::RETIRED_COMMS;
-use crate::wire::signature::Signature;
-use crate::{CommId, Engine, Error, Fabric, Group, Invocation, Outcome, Request};
+use crate::{Engine, Error, Group, Invocation, Outcome, Request};
 
 /// A context id is a process's number, and below it a count of this many bits.
 const CONTEXT_COUNT_BITS: u32 = 40;
@@ -73,7 +73,7 @@ impl<F: Fabric> Engine<F> {
         self.duplicate_as(comm, Signature::duplication(0))
     }
 
-    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](crate::Purpose)'s signature.
+    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](shoal_wire::Purpose)'s signature.
     pub fn duplicate_as(&mut self, comm: CommId, signature: Signature) -> Request {
         let continuation = Continuation::Duplicate(self.expect_comm(comm), self.group(comm).clone());
         self.after_barrier(comm, |number| signature.numbered(number), continuation)

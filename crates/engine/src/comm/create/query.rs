@@ -21,16 +21,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Failure, Process, Tag};
 
 use super::from_group::CALL;
 use super::invalid::{Address, is_invalid_create};
 use super::retractions::{Retraction, Retractions};
 use crate::comm::{Comm, CommState};
-use crate::error::{Cause, Failure, Finding};
+use crate::error::Finding;
 use crate::fault::Answer;
 use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_CREATE_QUERIES};
 use crate::task::Work;
-use crate::{CommId, Engine, Fabric, Group, Process, Request, Tag};
+use crate::{Engine, Group, Request};
 
 /// Tells a peer that its control message is awaited. A query does not count among the communicator's frames, so two
 /// that cross do not make each other look out of date.
@@ -339,14 +340,14 @@ impl<F: Fabric> Engine<F> {
             Some(culprit) => {
                 let failure = Failure { cause: Cause::Departed, culprit, witness: waiter };
                 (self.comms[&id].creates_from_group == 0 && failure.fits(self.config().nodes.len()))
-                    .then(|| failure.found_among(&self.worker.everybody))
+                    .then(|| Finding::among(&self.worker.everybody, failure))
             }
             None if self.is_in_call(address, from) => None,
             None if id == CommId::JOB => {
                 create_query.question.holds_up.is_some_and(is_recovering).then(|| {
                     let failure =
                         Failure { cause: Cause::Revoked, culprit: self.config().me, witness: waiter };
-                    failure.found_among(&self.worker.everybody)
+                    Finding::among(&self.worker.everybody, failure)
                 })
             }
             None => self.forecast_for(waiter, create_query.earlier),
@@ -371,7 +372,7 @@ impl<F: Fabric> Engine<F> {
         };
         let comm =
             self.comms.values().map(Box::as_ref).filter(is_owed).min_by_key(|comm| comm.peer_table.id)?;
-        Some(comm.error_state.comm_error?.failure.found_among(&comm.peer_table.group))
+        Some(Finding::among(&comm.peer_table.group, comm.error_state.comm_error?.failure))
     }
 
     /// A member of `group`, other than this process, that has not been heard of for too long.

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::Failure;
 
 use super::invalid::Address;
-use crate::error::Failure;
 use crate::limits::UNANSWERED_CREATE_QUERIES;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

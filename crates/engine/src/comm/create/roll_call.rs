@@ -15,63 +15,13 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use shoal_agent::control::{StallQuery, Topic};
 use shoal_plan::Rank;
+use shoal_wire::{Cause, CommId, Fabric, Place, RangeSet, RollCall, Title};
 
 use super::invalid::Address;
-use crate::agent::control::{StallQuery, Topic};
-use crate::error::Cause;
 use crate::limits::{REMEMBERED_CREATES_FROM_GROUP, ROLL_LIFE, ROLL_LIFE_NODES};
-use crate::range_set::RangeSet;
-use crate::{CommId, Engine, Fabric, Group, Tag};
-
-/// What tells one kind of from-group creation from the others of its parent.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Title {
-    /// The members' digest.
-    pub members: u64,
-    pub tag: Tag,
-}
-
-/// A creation's sequence number among those of its kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
-    era: u64,
-    /// How many creations came before it in that era.
-    number: usize,
-}
-
-/// One from-group creation, as its members name it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RollCall {
-    pub(crate) title: Title,
-    pub(crate) place: Place,
-    /// How many creations have failed, or been rejected, since the last that is remembered to have succeeded.
-    failed: usize,
-}
-
-impl RollCall {
-    fn after_failures(self, count: usize) -> Self {
-        let place = Place { number: self.place.number + count, ..self.place };
-        Self { place, failed: self.failed + count, ..self }
-    }
-
-    /// Whether a creation before this one has succeeded here. Had it succeeded for `other` too, it would have raised
-    /// that era.
-    fn follows_success_unknown_to(self, other: Self) -> bool {
-        self.place.era > other.place.era && self.place.number > self.failed
-    }
-
-    /// Whether `other` is a creation that is remembered to have succeeded here, or came before one. Its members only
-    /// await the news.
-    fn has_overtaken(self, other: Self) -> bool {
-        if self.place.era == other.place.era {
-            other.place.number < self.place.number.saturating_sub(self.failed)
-        } else {
-            self.follows_success_unknown_to(other) && other.failed == 0
-        }
-    }
-}
+use crate::{Engine, Group};
 
 /// What is remembered of a kind of creation.
 #[derive(Clone, Copy)]

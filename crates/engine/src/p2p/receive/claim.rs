@@ -1,12 +1,13 @@
 //! Taking a message out of matching: for a matched probe (`MPI_Mprobe`), or because its sender cancels it.
 
+use shoal_wire::{Buffer, Envelope, Fabric, Frame, FromReceiver, Tag};
+
 use super::unexpected_queue::Key;
 use super::unexpected_store::UnexpectedStore;
 use super::{Incoming, Pattern, Posted};
+use crate::Request;
 use crate::comm::peer_table::PeerTable;
-use crate::wire::{Frame, FromReceiver};
 use crate::worker::Worker;
-use crate::{Buffer, Envelope, Fabric, Request, Tag};
 
 /// A message that a probe has matched, and that has no receive buffer yet: an `MPI_Message`.
 #[derive(Clone, Copy, Debug)]

@@ -4,15 +4,14 @@
 //! goes round: it is recalled from those that have run dry, and wildcards drain those that have it first.
 
 use shoal_plan::Rank;
+use shoal_wire::{Fabric, FromReceiver};
 
 use super::{Inbox, Incoming, Pattern};
-use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{
     DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN,
     SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
-use crate::wire::FromReceiver;
 use crate::worker::Worker;
 
 impl<M: Clone> Incoming<M> {

@@ -6,11 +6,10 @@
 use std::time::Duration;
 
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{Fabric, Frame, FromReceiver};
 
-use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{WINDOW_SENDERS, WINDOW_TIMEOUT};
-use crate::wire::{Frame, FromReceiver};
 use crate::worker::Worker;
 
 /// The senders for whom a frame was queued, and when.

@@ -1,12 +1,12 @@
 //! Ending receives that will get no message.
 
 use shoal_plan::Rank;
+use shoal_wire::{Fabric, Failure};
 
 use super::{Incoming, Pattern};
 use crate::comm::peer_table::PeerTable;
-use crate::error::Failure;
 use crate::worker::Worker;
-use crate::{Fabric, Outcome, Request};
+use crate::{Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
     /// Cancels a receive, unless it has been matched.

@@ -1,13 +1,14 @@
 //! Matching: which message goes to which receive.
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer, Envelope, Fabric, Tag};
 
 use super::unexpected_queue::Key;
 use super::{Incoming, Pattern, Posted};
+use crate::Outcome;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
 use crate::worker::Worker;
-use crate::{At, Buffer, Envelope, Fabric, Outcome, Tag};
 
 impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.

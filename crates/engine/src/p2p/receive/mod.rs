@@ -18,6 +18,10 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::{
+    At, Buffer, BufferGuard, Envelope, ExposedBuffer, FIRST_OWN_TAG, Fabric, Frame, FromReceiver, FromSender,
+    PeerMap, Tag, matched_part,
+};
 
 use self::asking::Asks;
 pub use self::claim::Claim;
@@ -28,18 +32,14 @@ use self::unexpected_queue::Key;
 use self::unexpected_store::UnexpectedStore;
 use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
-use super::{
-    Buffer, BufferGuard, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part,
-    weight,
-};
+use super::{eager_cost_bytes, first_allowance_bytes, weight};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
     RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
-use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::worker::Worker;
-use crate::{At, ExposedBuffer, Fabric, Outcome, PeerMap, Request};
+use crate::{Outcome, Request};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

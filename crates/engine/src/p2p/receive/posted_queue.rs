@@ -8,12 +8,12 @@ use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
+use shoal_wire::{Buffer, Envelope, FIRST_OWN_TAG, Tag, matched_part};
 
 use super::Pattern;
 use super::line::Line;
+use crate::Request;
 use crate::limits::SKIPPED_RECEIVES;
-use crate::p2p::{FIRST_OWN_TAG, matched_part};
-use crate::{Buffer, Envelope, Request, Tag};
 
 pub(super) struct Posted<M> {
     pub request: Request,
@@ -207,8 +207,9 @@ impl<M> PostedQueue<M> {
 
 #[cfg(test)]
 mod tests {
+    use shoal_wire::CommId;
+
     use super::*;
-    use crate::CommId;
     use crate::request::Requests;
 
     #[test]

@@ -7,15 +7,15 @@
 
 use std::collections::BTreeMap;
 
+use shoal_wire::{Fabric, Frame, FromReceiver, Tag};
+
 use super::Incoming;
 use super::unexpected_queue::Key;
 use super::unexpected_store::Unexpected;
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{PREFETCH_REACH, PREFETCH_STRIDE, PREFETCHED_BYTES, SHORT_RENDEZVOUS_BYTES};
 use crate::p2p::eager_cost_bytes;
-use crate::wire::{Frame, FromReceiver};
 use crate::worker::Worker;
-use crate::{Fabric, Tag};
 
 /// The unexpected messages whose data has been asked for, and the memory that they may take.
 #[derive(Default)]

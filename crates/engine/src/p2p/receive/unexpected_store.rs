@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer, Envelope, Fabric, Tag, matched_part};
 
 use super::prefetch::Prefetches;
 use super::unexpected_queue::{Key, Shareable, UnexpectedQueue};
 use super::{Arrival, Data};
 use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES};
-use crate::p2p::{Buffer, Envelope, Tag, eager_cost_bytes, matched_part};
+use crate::p2p::eager_cost_bytes;
 use crate::worker::Worker;
-use crate::{At, Fabric};
 
 /// An unexpected message. `Tiny` and `Announced` are for tags that fit in 32 bits, as all the program's do.
 pub(super) enum Unexpected<M> {

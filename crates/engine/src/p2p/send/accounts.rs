@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_wire::limits::OPEN_ENTRIES;
+use shoal_wire::{Fabric, PeerMap};
 
 use super::{Outbox, Outgoing};
 use crate::comm::peer_table::PeerTable;
-use crate::limits::OPEN_ENTRIES;
 use crate::worker::Worker;
-use crate::{Fabric, PeerMap};
 
 /// All that an outbox with no message has to remember.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

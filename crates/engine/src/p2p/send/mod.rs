@@ -8,23 +8,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::{Lane, Rank};
+use shoal_wire::{
+    At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Tag, matched_part,
+};
 
 use super::rendezvous::fragment_bytes;
-use super::{
-    Buffer, BufferGuard, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, guard_of, matched_part,
-    weight,
-};
+use super::{SendMode, eager_cost_bytes, first_allowance_bytes, guard_of, weight};
 use crate::comm::peer_table::{Payload, PeerTable};
-use crate::error::Failure;
 use crate::limits::{
     EAGER_BYTES, ENCLOSED_BYTES, ENCLOSING_RANKS, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES,
     HEAD_BYTES, NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
     SPARING_ALLOWANCE_BYTES,
 };
 use crate::request::Requests;
-use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::worker::Worker;
-use crate::{At, Fabric, Lifetime, Outcome, Request};
+use crate::{Lifetime, Outcome, Request};
 
 struct Message<M> {
     number: u64,
@@ -723,7 +721,7 @@ impl<M: Clone> Outgoing<M> {
     /// The program's sends that have not completed, with their receivers and tags.
     pub fn programs_sends(&self) -> impl Iterator<Item = (Request, Rank, Tag)> {
         self.outboxes.values().flat_map(|outbox| {
-            let pending = outbox.messages().filter(|it| !it.buffered && it.tag < super::FIRST_OWN_TAG);
+            let pending = outbox.messages().filter(|it| !it.buffered && it.tag < shoal_wire::FIRST_OWN_TAG);
             pending.map(|it| (it.request, outbox.to, it.tag))
         })
     }

@@ -5,14 +5,13 @@
 //! the guess was wrong, and the communicator abstains for long enough to make up for the wait.
 
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer, BufferGuard, Fabric, Frame, FromSender, Tag};
 
 use super::{Message, Outgoing};
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, TRADE_ABSTENTIONS, TRADED_BYTES};
-use crate::p2p::BufferGuard;
-use crate::wire::{Frame, FromSender};
 use crate::worker::Worker;
-use crate::{At, Buffer, Fabric, Request, SendMode, Tag};
+use crate::{Request, SendMode};
 
 impl<M: Clone> Outgoing<M> {
     /// Whether a message of this size may be traded. If only an abstention rules it out, that abstention is used up.

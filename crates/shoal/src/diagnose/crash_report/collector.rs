@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
 use shoal_plan::Node;
+use shoal_wire::Process;
 
 use super::lease::{Leases, Right};
 use super::limits::{ARBITER_TIME, HEARING_TIME, LULL_TIME, SAID_TIME, TERM, TOLD};

@@ -4,9 +4,9 @@
 
 use std::sync::Mutex;
 
-use shoal_engine::Process;
 use shoal_os::exit;
 use shoal_plan::Rank;
+use shoal_wire::Process;
 
 use super::lease::{Leases, Right};
 use super::limits::SAID_TIME;

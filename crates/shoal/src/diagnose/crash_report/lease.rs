@@ -4,8 +4,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_os::Region;
+use shoal_wire::Process;
 
 use crate::diagnose::recorder::now;
 

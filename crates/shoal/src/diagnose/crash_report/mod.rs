@@ -15,7 +15,7 @@ mod report;
 mod reporter;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::lease::Leases;

@@ -1,7 +1,7 @@
 //! What a node can tell of its ranks, living or dead, from their slots.
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::limits::SIGHTINGS;
 use crate::diagnose::recorder::{CallKind, History, Slot};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::Process;
 use shoal_plan::Node;
+use shoal_wire::Process;
 
 use super::limits::{CROWD_LINES, LAST_CALLS, RANKS_CHARACTERS};
 use super::rank_state::{RankState, Whereabouts};
@@ -104,7 +104,7 @@ fn name(ranks: &[Process]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use shoal_engine::Signature;
+    use shoal_wire::Signature;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_engine::{CommId, Process};
+use shoal_wire::{CommId, Process};
 
 use super::lease::{Leases, Right};
 use super::limits::{CRASH_REPORT_TIME, LEISURE, LONG_CALL_TIME, ROUND_TIME, SAID_TIME, TERM};

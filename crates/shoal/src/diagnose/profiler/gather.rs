@@ -7,9 +7,10 @@
 use std::thread;
 use std::time::Instant;
 
-use shoal_engine::{Buffer, CommId, Process, Request, SendMode, Tag, Transport};
+use shoal_engine::{Request, SendMode};
 use shoal_os::Region;
 use shoal_report::Summary;
+use shoal_wire::{Buffer, CommId, Process, Tag, Transport};
 
 use super::limits::{GREETING_TIME, HASTY_LEVEL_TIME, HASTY_TIME, LEVEL_TIME, LOOK_INTERVAL};
 use crate::progress::{RealEngine, Runtime};

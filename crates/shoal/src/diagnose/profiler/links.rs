@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use shoal_engine::{CommId, Process};
 use shoal_report::limits::PINGS;
 use shoal_report::links::{Path, one_for_each_host, partners};
+use shoal_wire::{CommId, Process};
 
 use super::limits::ECHO_TIME;
 use crate::diagnose::messages::{Delivery, Request, ask};

@@ -13,8 +13,8 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
-use shoal_engine::{CommId, Process};
 use shoal_report::{Occasion, Summary};
+use shoal_wire::{CommId, Process};
 
 pub use self::profile::Entry;
 use self::profile::Profile;

@@ -3,9 +3,10 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
-use shoal_engine::{CommId, Control, Observation};
+use shoal_engine::Observation;
 use shoal_report::limits::SERIES;
 use shoal_report::{Choice, Kind, RankTotals, Series, Span, Summary, Timeline};
+use shoal_wire::{CommId, Control};
 
 use crate::diagnose::recorder::CallKind;
 use crate::progress::RealEngine;

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::{Signature, Tag};
 use shoal_plan::Rank;
+use shoal_wire::{Signature, Tag};
 
 use crate::raw::describe_operator;
 

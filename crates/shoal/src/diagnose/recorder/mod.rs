@@ -12,7 +12,7 @@ mod slot;
 mod tests;
 mod writer;
 
-pub use shoal_engine::{CommId, Signature};
+pub use shoal_wire::{CommId, Signature};
 
 pub use self::call_kind::CallKind;
 pub use self::clock::now;

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicU64, fence};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::{CommId, Process};
 use shoal_os::Region;
+use shoal_wire::{CommId, Process};
 
 use super::CallKind;
 use super::clock::{Clock, Moment, Scale};

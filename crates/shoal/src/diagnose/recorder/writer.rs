@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::fence;
 
-use shoal_engine::{CommId, Process};
+use shoal_wire::{CommId, Process};
 
 use super::CallKind;
 use super::clock::{Clock, Watch};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 
 use super::limits::{LISTED_COMMS, LISTED_MESSAGES, PAGE_PROCESSES, RECENTLY};
 use super::{Answer, CommId, ControlMessage, Health, Mark, Query, Question, Sighting, Waits};

@@ -11,10 +11,11 @@ pub mod limits;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use shoal_engine::Process;
-pub use shoal_engine::{CommId, NearMiss, Standing, Unmatched};
+pub use shoal_engine::{NearMiss, Standing, Unmatched};
 use shoal_plan::Node;
 use shoal_report::links::Path;
+pub use shoal_wire::CommId;
+use shoal_wire::Process;
 
 pub(crate) use self::answer::{answer_for_node, answer_from_call, answer_questions};
 pub use self::ask::{Asker, Inquiry};

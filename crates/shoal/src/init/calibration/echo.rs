@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
-use shoal_engine::{Buffer, CommId, Outcome, Process, SendMode, Tag};
+use shoal_engine::{Outcome, SendMode};
 use shoal_os::Region;
+use shoal_wire::{Buffer, CommId, Process, Tag};
 use zerocopy::IntoBytes;
 
 use super::limits::LONGEST_LOAD_BYTES;

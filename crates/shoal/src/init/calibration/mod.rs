@@ -14,9 +14,9 @@ mod timing;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use shoal_engine::Process;
 use shoal_plan::Machine;
 use shoal_pmi::Bootstrap;
+use shoal_wire::Process;
 
 use self::echo::Echo;
 pub use self::given::Given;

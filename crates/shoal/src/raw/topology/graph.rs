@@ -1,7 +1,7 @@
 //! Graphs: whole on every rank, or each rank with only its own edges.
 
-use shoal_engine::{Purpose, hash};
 use shoal_plan::{Call, Collective, Flow, Rank};
+use shoal_wire::{Purpose, hash};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::raw::{Comm, Result};

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use shoal_engine::{Purpose, Server, SharedMemory};
+use shoal_engine::Server;
 use shoal_os::Region;
+use shoal_wire::{Purpose, SharedMemory};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::locks::Locks;

@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use shoal_engine::Control;
 use shoal_plan::Rank;
+use shoal_wire::Control;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::command::Verb;

@@ -21,13 +21,15 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::{self, AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{self, AtomicBool};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use shoal_engine::WindowUse;
-use shoal_engine::{Purpose, WindowMessage, WindowStatus};
+use shoal_engine::{WindowMessage, WindowStatus};
 use shoal_os::Region;
 use shoal_plan::Rank;
+use shoal_wire::Purpose;
 
 use self::attachments::Attachments;
 pub use self::create::Share;

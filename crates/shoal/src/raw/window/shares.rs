@@ -1,7 +1,7 @@
 //! What each rank has asked of a window. That takes little room unless sizes differ with no pattern.
 
-use shoal_engine::Signature;
 use shoal_plan::{Rank, RankMap};
+use shoal_wire::Signature;
 
 use super::Share;
 use crate::raw::{Comm, Result};

@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use shoal_engine::{At, Buffer, Server};
+use shoal_engine::Server;
 use shoal_os::{Region, Rule, Update};
 use shoal_plan::Rank;
+use shoal_wire::{At, Buffer};
 use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use super::attachments::Attachments;

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use shoal_engine::limits::BATCH_BYTES;
-use shoal_engine::{Sequel, WindowUse, hash};
+use shoal_engine::{Sequel, WindowUse};
 use shoal_os::{Region, Runs, Update};
 use shoal_plan::Rank;
+use shoal_wire::hash;
 use zerocopy::IntoBytes;
 
 use super::command::{Command, Stretch, Verb};

@@ -11,7 +11,7 @@
 use std::io;
 
 use aes_gcm::{AeadInOut, Aes128Gcm, KeyInit};
-use shoal_engine::Process;
+use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::channel::record::{PREFIX_BYTES, Prefix};
@@ -102,8 +102,8 @@ impl Cipher {
 
 #[cfg(test)]
 mod tests {
-    use shoal_engine::wire::Header;
     use shoal_os::Region;
+    use shoal_wire::Header;
 
     use super::*;
     use crate::link::DATAGRAM_BYTES;

@@ -21,9 +21,8 @@ mod cipher;
 
 use std::time::Duration;
 
-use shoal_engine::Process;
-use shoal_engine::wire::Header;
 use shoal_plan::Lane;
+use shoal_wire::{Header, Process};
 
 pub(super) use self::cipher::Cipher;
 pub(crate) use self::cipher::job_tag;
@@ -229,7 +228,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         has_read
     }
 
-    /// See [`Transport::note_received`](shoal_engine::Transport::note_received). It spares datagrams that go only one way
+    /// See [`Transport::note_received`](shoal_wire::Transport::note_received). It spares datagrams that go only one way
     /// their acknowledgements.
     pub fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.update(Route { peer, lane: Lane::Small }, |channel, cx| {

@@ -2,8 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use super::{Attempt, Purpose, Want};
 use crate::channel::limits::{DEEP_QUEUE_DELAY, LIKELY_RELAYS, SWEEP_CHECKS, SWEEP_WIDTH};
@@ -11,7 +11,7 @@ use crate::channel::{Channels, Path, Route};
 use crate::link::{Clock, Ending, Link};
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// See [`Transport::check_reach`](shoal_engine::Transport::check_reach).
+    /// See [`Transport::check_reach`](shoal_wire::Transport::check_reach).
     pub fn check_reach(&mut self) {
         if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
             return;

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shoal_engine::Process;
+use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::{Attempt, Purpose};

@@ -18,7 +18,7 @@ use std::cell::{RefCell, RefMut};
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 
-use shoal_engine::At;
+use shoal_wire::At;
 
 use self::world::{Access, Weather, World};
 use super::*;

@@ -1,8 +1,7 @@
 //! Processes whose programs have left them few files, and hosts with small buffers.
 
-use shoal_engine::CommId;
-
 use rustc_hash::FxHashSet;
+use shoal_wire::CommId;
 
 use super::limits::LINK_TIMEOUT;
 use super::*;

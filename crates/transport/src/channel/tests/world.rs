@@ -8,8 +8,8 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_engine::Process;
 use shoal_plan::Lane;
+use shoal_wire::Process;
 
 use crate::link::{Clock, Connect, Ending, Interest, Link, Receipt, Span, Token};
 

@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use shoal_engine::Transfer;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_wire::Transfer;
 
 use super::*;
 use crate::channel::limits::{HURRY_AFTER, RDMA_BACKLOGS};

@@ -14,10 +14,9 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process, Sources};
 use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
+use shoal_wire::{At, Event, Header, Process, Sources};
 
 use super::tcp::{ChannelNetwork, TcpNetwork};
 use super::*;

@@ -1,0 +1,30 @@
+//! The frames of failure handling, which belong to no communicator.
+
+use super::Encoded;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultFrame {
+    /// A [stall query](crate::fault::Overflow) for which the agents have no room, or the news that it holds no longer.
+    StallQuery { holds: bool },
+    /// An [answer](crate::fault::Answer) to a stall query.
+    Answer,
+}
+
+impl FaultFrame {
+    #[inline(always)]
+    pub(super) fn encode(self) -> Encoded {
+        match self {
+            Self::StallQuery { holds } => (0, [holds.into(), 0, 0]),
+            Self::Answer => (1, [0; 3]),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn decode((kind, [a, ..]): Encoded) -> Option<Self> {
+        Some(match kind {
+            0 => Self::StallQuery { holds: a != 0 },
+            1 => Self::Answer,
+            _ => return None,
+        })
+    }
+}

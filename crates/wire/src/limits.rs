@@ -1,0 +1,31 @@
+//! The bounds and timeouts on which the engine, the agent and the transport must agree.
+
+use std::time::Duration;
+
+/// The size of a fixed table. The simulator can be built with the small one, so that a short run fills it.
+pub const fn table(usual: usize, small: usize) -> usize {
+    if cfg!(feature = "small-tables") { small } else { usual }
+}
+
+/// How long a process or a node may give no sign of life. Counted from the fault, it leaves over two seconds of the
+/// promised ten for a second fault that holds up the news.
+pub const SILENCE: Duration = Duration::from_millis(7200);
+
+/// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
+/// is the better explanation where both apply.
+pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
+
+/// How often each process shows its node that it is running.
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
+
+/// How long the process that runs a node's agent may fail to do so before another takes over.
+pub const LEASE: Duration = Duration::from_secs(1);
+
+/// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
+pub const OPEN_ENTRIES: usize = table(1792, 3);
+
+/// How many unpacked records are found without hashing.
+pub(crate) const RECENT_ENTRIES: usize = table(32, 2);
+
+/// How many neighbouring peers' records are packed together: one for each bit of a word.
+pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
