@@ -388,7 +388,7 @@ mount-tests: all
 		build/prefix/bin/shoal run --layout 2x1 -- build/file-losses $${way}_on_two_mounts || exit; done
 
 large-simulations:
-	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)
+	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --package shoal-agent --lib --tests -- --ignored $(SKIP)
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 # TABLES=small cuts every fixed table of the engine to a few entries. Freed memory is kept, or clearing new pages would take most of the time.
