@@ -135,7 +135,8 @@ build/fortran/mpi.o: build/fortran/mpi.f90
 build/fortran/%/built: build/fortran/mpi.f90
 	mkdir -p $(@D) && cp $< $(@D)
 	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(patsubst %-a,%,$(*:-c=))) \
-		$(if $(filter %-c,$*),-DC_DESCRIPTORS) $(if $(filter %-a,$*),-DADDRESSES) -ffree-line-length-none -J$(@D) $(@D)/$(<F)
+		$(if $(filter %-c,$*),-DC_DESCRIPTORS) $(if $(filter %-a,$*),-DADDRESSES) $(if $(filter real-4-%,$*),-DNO_REAL_4) \
+		-ffree-line-length-none -J$(@D) $(@D)/$(<F)
 	touch $@
 
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c

@@ -14,7 +14,7 @@ contains
 
   subroutine model
     integer, parameter :: n = 32
-    double precision, target :: level(0:n + 1, 0:n + 1), speed(n, n)
+    double precision, allocatable, target :: level(:, :), speed(:, :)
     double precision :: fastest, dt
     integer, target :: step
     integer :: steps, rank, ranks, dims(2), place(2), west, east, south, north, i, j
@@ -33,14 +33,15 @@ contains
     call MPI_Cart_shift(grid, 0, 1, west, east)
     call MPI_Cart_shift(grid, 1, 1, south, north)
 
+    allocate (level(0:n + 1, 0:n + 1), speed(n, n))
     step = 0
     speed = 0
     do concurrent(i=0:n + 1, j=0:n + 1)
       level(i, j) = exp(-((place(1) * n + i - 20)**2 + (place(2) * n + j - 12)**2) / 5d3)
     end do
     call MPIX_Checkpoint_protect('step', step, 1, MPI_INTEGER)
-    call MPIX_Checkpoint_protect('level', level, size(level), MPI_DOUBLE_PRECISION)
-    call MPIX_Checkpoint_protect('speed', speed, size(speed), MPI_DOUBLE_PRECISION)
+    call MPIX_Checkpoint_protect('level', level)
+    call MPIX_Checkpoint_protect('speed', speed)
 
     do while (step < steps)
       call pass_edge(level(n, 1:n), east, level(0, 1:n), west, grid)

@@ -19,12 +19,11 @@ def model() -> None:
     shoal_checkpoint.protect(step=step, heat=heat)
     while step < STEPS:
         halo = world.sendrecv(heat[-1], (world.rank + 1) % world.size, source=(world.rank - 1) % world.size)
-        # Both change in place. `heat = ...` would make another array, which no checkpoint has.
-        heat += 0.01 * (np.append(halo, heat[:-1]) - heat)
+        heat = heat + 0.01 * (np.append(halo, heat[:-1]) - heat)
         step += 1
         time.sleep(0.01)  # A real model would have more to do.
         if step % 20 == 0:
-            shoal_checkpoint.commit()
+            shoal_checkpoint.commit(step=step, heat=heat)
     energy = world.allreduce(float(np.sum(heat * heat)))
     if world.rank == 0:
         print("energy", energy.hex(), flush=True)

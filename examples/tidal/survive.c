@@ -10,19 +10,15 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-static void protect_cells(Ocean *ocean) {
-    MPI_Count bytes = tile_field_length(&ocean->tile) * sizeof(Cell);
-    MPIX_Checkpoint_protect_c("cells", ocean->now, bytes, MPI_BYTE);
-}
-
-/* Names all that a step takes over from the one before. Each call also restores what it names. */
+/* Names all that a step takes over from the one before. The first call restores that, and later ones say where it now is. */
 static void protect(Forecast *f) {
     MPIX_Checkpoint_protect("step", &f->step, 1, MPI_INT64_T);
     MPIX_Checkpoint_protect("digest", &f->digest, 1, MPI_UINT64_T);
     MPIX_Checkpoint_protect("time", &f->ocean.time_s, 1, MPI_DOUBLE);
     MPIX_Checkpoint_protect("inflow", &f->ocean.inflow_m3, 1, MPI_DOUBLE);
     MPIX_Checkpoint_protect("traffic", &f->ocean.traffic_m3, 1, MPI_DOUBLE);
-    protect_cells(&f->ocean);
+    MPI_Count bytes = tile_field_length(&f->ocean.tile) * sizeof(Cell);
+    MPIX_Checkpoint_protect_c("cells", f->ocean.now, bytes, MPI_BYTE);
 }
 
 static int run_pass(void *forecast) {
@@ -38,9 +34,7 @@ static int run_pass(void *forecast) {
 
     while (f->step + f->options.checkpoint_every < f->options.steps) {
         forecast_advance(f, f->step + f->options.checkpoint_every);
-        /* Each step swaps two fields, so the cells may have moved. */
-        MPIX_Checkpoint_protect("cells", NULL, 0, MPI_BYTE);
-        protect_cells(&f->ocean);
+        protect(f); /* each step swaps two fields, so the cells may have moved */
         MPIX_Checkpoint_commit();
     }
     forecast_finish(f);

@@ -1,10 +1,12 @@
 """Shoal's resilient loop and its checkpoints, for programs that use mpi4py. See docs/recovery.md."""
 
+import contextlib
 import ctypes
 import dis
 import sys
 from array import ArrayType
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any, TypeVar
 
 from mpi4py import MPI
@@ -20,6 +22,8 @@ _owners: dict[str, Any] = {}
 # The type of each name's elements, and whether they lie in Fortran's order. A checkpoint has only their bytes.
 _types: dict[str, Any] = {}
 _orders: dict[str, bool] = {}
+# The address and the size of each array that a variable of its name held when it was protected.
+_variables: dict[str, tuple[int, int]] = {}
 
 
 def _check(code: int) -> None:
@@ -44,6 +48,7 @@ def run_resilient(model: Callable[[], T]) -> T:
         _owners.clear()
         _types.clear()
         _orders.clear()
+        _variables.clear()
         return MPI.ERR_OTHER if errors else MPI.SUCCESS
 
     function = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass)
@@ -92,13 +97,36 @@ def _references(**arguments: Any) -> int:
     return sys.getrefcount(arguments["unshared"])
 
 
-def protect(**arrays: Any) -> None:
-    """Restores each array in place, and has every commit save it. To put another under its name, first give None."""
+def _scopes(frame: FrameType | None) -> Iterator[Any]:
+    """The variables of the calls in progress, and the attributes and entries of what those hold."""
+    while frame:
+        for scope in (frame.f_locals, frame.f_globals):
+            yield scope
+            for value in list(scope.values()):
+                with contextlib.suppress(AttributeError):
+                    yield value if type(value) is dict else object.__getattribute__(value, "__dict__")
+        frame = frame.f_back
+
+
+def _places(name: str, scopes: list[Any]) -> set[tuple[int, int]]:
+    """The address and the size of each array that goes by this name in the program."""
+    places = set()
+    for value in (scope[name] for scope in scopes if name in scope):
+        with contextlib.suppress(TypeError, ValueError, BufferError):
+            view = MPI.buffer.frombuffer(value, readonly=False)
+            places.add((view.address, view.nbytes))
+    return places
+
+
+def _held(arrays: dict[str, Any], caller: FrameType) -> set[str]:
+    """The names of those that the program has not made just for this call."""
     # A call with `**` holds each argument more often than a plain one, so the unshared object is passed in the same way.
-    caller = sys._getframe().f_back
-    is_unpacked = caller and dis.opname[caller.f_code.co_code[caller.f_lasti]] == "CALL_FUNCTION_EX"
+    is_unpacked = dis.opname[caller.f_code.co_code[caller.f_lasti]] == "CALL_FUNCTION_EX"
     unshared = _references(**{"unshared": object()}) if is_unpacked else _references(unshared=object())
-    held = {name for name in arrays if sys.getrefcount(arrays[name]) > unshared}
+    return {name for name in arrays if sys.getrefcount(arrays[name]) > unshared}
+
+
+def _protect(arrays: dict[str, Any], held: set[str], scopes: list[Any]) -> None:
     for name, array in arrays.items():
         view = MPI.buffer.frombuffer(bytearray() if array is None else array, readonly=False)
         datatype = MPI.BYTE
@@ -110,13 +138,36 @@ def protect(**arrays: Any) -> None:
         _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(datatype.handle)))
         # An empty array that was made just for this call stands for None.
         _owners[name] = _owner(array, view) if view.nbytes or name in held else view
+        _variables.pop(name, None)
+        if view.nbytes and (view.address, view.nbytes) in _places(name, scopes):
+            _variables[name] = (view.address, view.nbytes)
 
 
-def commit() -> None:
-    """Makes a checkpoint of the protected arrays. All ranks call it."""
-    for name in _owners:
+def _is_replaced(name: str, scopes: list[Any]) -> bool:
+    """Whether the variable that held the array now holds another of its size, as after a swap."""
+    places = _places(name, scopes)
+    return _variables[name] not in places and any(size == _variables[name][1] for _, size in places)
+
+
+def protect(**arrays: Any) -> None:
+    """Restores each array in place, and has every commit save it. Giving a name again only says where its array now is."""
+    caller = sys._getframe(1)
+    _protect(arrays, _held(arrays, caller), list(_scopes(caller)))
+
+
+def commit(**arrays: Any) -> None:
+    """Makes a checkpoint of the protected arrays. All ranks call it. Give it those that may have been swapped or replaced."""
+    caller = sys._getframe(1)
+    held, scopes = _held(arrays, caller), list(_scopes(caller))
+    if unknown := [name for name in arrays if name not in _owners]:
+        raise ValueError(f"the array {unknown[0]} is committed, but was never protected, so nothing would restore it")
+    _protect(arrays, held, scopes)
+    for name in [name for name in _owners if name not in arrays]:
+        remedy = f"change it in place, or commit({name}={name})"
         if _is_dropped(name):
-            raise ValueError(f"the program has dropped the array {name}; change it in place, or protect None for it")
+            raise ValueError(f"the program has dropped the array {name}; {remedy}")
+        if name in _variables and _is_replaced(name, scopes):
+            raise ValueError(f"the variable {name} no longer holds the array that was protected; {remedy}")
     _check(_library.MPIX_Checkpoint_commit())
 
 

@@ -9,6 +9,14 @@ const LONGEST_BYTES: usize = 32 << 20;
 const ALL_BLOCKS_BYTES: usize = 1 << 20;
 const MOST_BLOCKS: usize = 8;
 
+/// Whether a region that may have been freed can still be read. It says no if there is a hole between its runs.
+pub fn is_mapped(region: &Region) -> bool {
+    let span = region.span();
+    let start = span.start - span.start % rustix::param::page_size();
+    // SAFETY: with this flag the kernel only looks the range up.
+    span.is_empty() || unsafe { libc::msync(start as *mut _, span.end - start, libc::MS_ASYNC) } == 0
+}
+
 /// True if `malloc` hands out some of the region, which proves it. False proves nothing, since the block may have a new owner.
 pub fn is_surely_freed(region: &Region) -> bool {
     let bytes = region.len();

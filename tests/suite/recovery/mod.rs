@@ -5,6 +5,7 @@ pub mod long {
     mod checkpoints;
     mod joining;
     mod mishaps;
+    mod moved_arrays;
     mod resilient_loop;
     mod rollback;
     mod spare_identity;

@@ -1,6 +1,7 @@
 //! Turns `table/` and `fortran.table` into `mpif.h`, the modules' source and the procedures behind them.
 
 mod constants;
+mod followed;
 mod glue;
 mod header;
 mod module;
@@ -25,5 +26,5 @@ fn main() -> io::Result<()> {
     fs::write(out.join("wide.h"), header::wide_mpif_h(&table))?;
     fs::write(out.join("mpi.f90"), module::modules(&table))?;
     fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
-    fs::write(out.join("entry.rs"), glue::entry_points(&table))
+    fs::write(out.join("entry.rs"), glue::entry_points(&table) + &followed::entry_points())
 }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use crate::constants::{self, PROMOTIONS};
+use crate::followed;
 use crate::procedure::{Binding, Procedure, all, handle_types, is_handle, procedures};
 use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
@@ -27,6 +28,7 @@ pub fn modules(table: &Table) -> String {
         if binding == Binding::Mpi {
             lines.push(address_interfaces(table));
         }
+        lines.push(followed::generic_interface(binding));
         lines.push("end module\n".to_owned());
         // Open MPI has its `MPIX_` calls in these. By the common block, blocks.c sees that a program uses one.
         lines.push(format!(
@@ -37,7 +39,7 @@ pub fn modules(table: &Table) -> String {
 }
 
 pub fn is_f08_callback(name: &str) -> bool {
-    !name.starts_with("T_") && !matches!(name, "Copy_function" | "Delete_function")
+    !name.starts_with("T_") && !matches!(name, "Copy_function" | "Delete_function" | "MPIX_Locate_function")
 }
 
 fn common_module(table: &Table) -> Vec<String> {
@@ -49,6 +51,7 @@ fn common_module(table: &Table) -> Vec<String> {
             .to_owned(),
     );
     lines.push(COMMON.to_owned());
+    lines.push(followed::specific_interfaces());
     let mut functions = vec!["contains".to_owned()];
     for name in handle_types(table) {
         lines.push(format!("type, bind(c) :: MPI_{name}\n  integer :: MPI_VAL\nend type"));
@@ -76,10 +79,9 @@ fn buffers_module(table: &Table) -> (String, String) {
         for profiling in ["", "P"] {
             let specific = format!("{profiling}{}", procedure.specific_name());
             bodies += &body(table, &procedure, &specific);
-            renames += &format!(
-                "use mpi_shoal_buffers, only: {profiling}{} => {specific}\n",
-                prefixed(procedure.name())
-            );
+            let name = format!("{profiling}{}", prefixed(procedure.name()));
+            let rename = if name == followed::GENERIC { String::new() } else { name + " => " };
+            renames += &format!("use mpi_shoal_buffers, only: {rename}{specific}\n");
         }
     }
     let head = "module mpi_shoal_buffers\nuse mpi_shoal_common\nimplicit none";

@@ -13,6 +13,7 @@
 mod attribute;
 mod c_descriptor;
 mod callback;
+mod followed;
 mod format;
 mod handle;
 mod intrinsic;

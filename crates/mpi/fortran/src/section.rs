@@ -179,6 +179,33 @@ pub unsafe fn number(descriptor: Ref) -> Option<Number> {
     }
 }
 
+/// The predefined datatype of the elements, if they are numbers or logicals.
+pub unsafe fn element_datatype(descriptor: Ref) -> Option<Handle> {
+    // SAFETY: the caller's contract.
+    let head = unsafe { &*descriptor.cast::<Descriptor>() };
+    Some(match (head.type_code, head.element_bytes) {
+        (INTEGER, 1) => c::INTEGER1,
+        (INTEGER, 2) => c::INTEGER2,
+        (INTEGER, 4) => c::INTEGER4,
+        (INTEGER, 8) => c::INTEGER8,
+        (LOGICAL, 1) => c::LOGICAL1,
+        (LOGICAL, 4) => c::LOGICAL4,
+        (REAL, 4) => c::REAL4,
+        (REAL, 8) => c::REAL8,
+        (REAL, 16) => c::REAL16,
+        (COMPLEX, 8) => c::COMPLEX8,
+        (COMPLEX, 16) => c::COMPLEX16,
+        (COMPLEX, 32) => c::COMPLEX32,
+        _ => return None,
+    })
+}
+
+/// The number of elements of an allocatable or pointer array, whose bounds may be any.
+pub unsafe fn elements(descriptor: Ref) -> i64 {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.1.iter().map(|each| each.extent().max(0) as i64).product()
+}
+
 /// Only a C descriptor has it.
 pub unsafe fn kind(descriptor: Ref) -> Option<u8> {
     // SAFETY: the caller's contract.

@@ -233,7 +233,7 @@ pub fn checkpoint_commit() -> Result {
             .regions()
             .and_then(|regions| {
                 check_at_rest(checkpoints)?;
-                Ok(checkpoints.commit_regions(regions)?)
+                Ok(checkpoints.commit_regions(&regions)?)
             })
             .map_err(|error| {
                 if error.failure().is_some() {

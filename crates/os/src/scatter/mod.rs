@@ -131,6 +131,16 @@ impl Region {
         self.scatter().is_some_and(|scatter| scatter.has_sparse_runs(self.len()))
     }
 
+    /// The addresses from its lowest byte to its highest.
+    pub fn span(&self) -> std::ops::Range<usize> {
+        let (mut start, mut end) = (usize::MAX, 0);
+        self.each_run(0, self.len(), |Runs { address, bytes, count, stride }| {
+            let last = address.wrapping_add_signed((count as isize - 1) * stride);
+            (start, end) = (start.min(address.min(last)), end.max(address.max(last) + bytes));
+        });
+        start.min(end)..end
+    }
+
     /// Where a range lies, if it lies in one run.
     #[inline]
     pub(crate) fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {
