@@ -18,14 +18,14 @@ from pages import PAGES, ROOT
 SHOAL = ROOT / "build/prefix/bin/shoal"
 PATIENCE_S = 300
 
+# The most words, as `wc -w` counts them. To add to a full page, shorten it, or move a corner case to a page of reference.
+WORDS = {"README.md": 1200}
+
 # Commands that are not run here, each with the file and the name of what covers it.
 COVERED_ELSEWHERE = {
     "make test": (".ci/run", "make test"),
     "pip install --force-reinstall --no-cache-dir --no-binary mpi4py mpi4py": ("Makefile", "package-tests"),
 }
-
-# These show known issues that take hundreds of nodes, and have no mark for that.
-TRIALS_AT_FULL_SIZE = "tests/scale/ten_seconds.py", "tests/fleet/README.md"
 
 
 def free_port():
@@ -36,8 +36,8 @@ def free_port():
 def scaled_down(line):
     """The command as one small machine can run it."""
     for pattern, replacement in {
-        r"--machines \d+": "--machines 1",
-        r"10\.0\.0\.1:7000": f"127.0.0.1:{free_port()}",
+        r"--machines 512": "--machines 1",
+        r"(10|127)\.0\.0\.1:7000": f"127.0.0.1:{free_port()}",
         r"^shoal bench.*": r"\g<0> main --steps 100 --transpose 1MiB --rounds 1",
         r"^(\w+=\w+ )?(?=srun |sbatch )": r"\1tests/slurm/cluster.sh ",
         r"^make ": f"HOME='{Path.home()}' make -C '{ROOT}' ",
@@ -73,7 +73,7 @@ class Commands(unittest.TestCase):
         shutil.copy(ROOT / "examples/c/model.c", self.home)
         shutil.copy(ROOT / "examples/fortran/survive.f90", self.home / "model.f90")
 
-    def type_in(self, line):
+    def type_in(self, line: str, is_to_fail: bool = False) -> str:
         """Only the path and the files last from one command to the next."""
         script = f'{line}\nprintf %s "$PATH" > ~/.path'
         path = self.home / ".path"
@@ -81,7 +81,7 @@ class Commands(unittest.TestCase):
         env |= {"PATH": path.read_text()} if path.exists() else {}
         shell = ["timeout", str(PATIENCE_S), "bash", "-e", "-o", "pipefail", "-c", script]
         run = subprocess.run(shell, cwd=self.home, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-        self.assertEqual(run.returncode, 0, f"{line}\n{run.stdout}{run.stderr}")
+        self.assertEqual(run.returncode, int(is_to_fail), f"{line}\n{run.stdout}{run.stderr}")
         return run.stdout
 
     def try_out(self, command):
@@ -89,16 +89,22 @@ class Commands(unittest.TestCase):
         if command.line.startswith("shoal status"):
             with running_job(self.home / "model") as pid:  # By its id, since the user may have other jobs.
                 return self.type_in(re.sub(r"^shoal status( PID)?", f"shoal status {pid}", command.line))
-        output = self.type_in(scaled_down(command.line))
+        is_to_fail = any(" failed: " in line and "going on" not in line for line in command.shown)
+        output = self.type_in(scaled_down(command.line) + " 2>&1" * bool(command.shown), is_to_fail)
+        self.assert_shown(command, output)
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
-        if "--fault kill" in command.line:
-            self.assert_lost_ranks(command.line, output)
-        if command.line.startswith("shoal explain"):
-            for line in command.shown:
-                self.assertIn(line, output)
+        if "--fault kill" in command.line and not is_to_fail:
+            self.assert_lost_ranks(command.line)
 
-    def assert_lost_ranks(self, line, output):
+    def assert_shown(self, command: pages.Command, output: str) -> None:
+        """Only in Shoal's messages may numbers differ, since they depend on when a fault falls."""
+        for line in command.shown:
+            pattern = re.sub(r"\d+", r"\\d+", re.escape(line)) if line.startswith("shoal: ") else re.escape(line)
+            self.assertRegex(output, pattern)
+
+    def assert_lost_ranks(self, line: str) -> None:
+        output = self.type_in(line)
         undisturbed = self.type_in(re.sub(r"--fault \S+", "", line))
         if "./waves" in line:  # Its spares leave no trace in the result.
             self.assertEqual(output, undisturbed)
@@ -116,9 +122,11 @@ class Commands(unittest.TestCase):
 
 
 class Text(unittest.TestCase):
-    def test_the_readme_has_under_900_words_before_the_known_issues(self) -> None:
-        introduction = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[0]
-        self.assertLess(len(introduction.split()), 900, "move the details to a page in docs/")
+    def test_pages_keep_to_their_budgets_of_words(self) -> None:
+        for patterns, budget in WORDS.items():
+            with self.subTest(patterns):
+                texts = [page.read_text() for pattern in patterns.split() for page in ROOT.glob(pattern)]
+                self.assertLessEqual(len(" ".join(texts).split()), budget)
 
     def test_commands_that_are_left_out_are_still_shown_and_still_covered(self):
         shown = [command.line for page in PAGES for command in pages.commands(page)]
@@ -161,25 +169,6 @@ class Text(unittest.TestCase):
             for path in ROOT.glob(pattern):
                 if path.name not in ("mod.rs", listing):
                     self.assertIn(path.name, links, f"docs/{listing} leaves it out")
-
-    def test_every_case_of_a_known_issue_is_listed(self) -> None:
-        listing = (ROOT / "README.md").read_text()
-        cases = [f"tests/known/{script.parent.name}" for script in ROOT.glob("tests/known/*/run")]
-        self.assertEqual([case for case in cases if case not in listing], [])
-
-    def test_every_known_issue_links_a_test_that_is_expected_to_fail(self) -> None:
-        def is_expected_to_fail(link: str) -> bool:
-            test = ROOT / link
-            if test.is_dir():
-                return test.parent == ROOT / "tests/known" and (test / "run").exists()
-            return link in TRIALS_AT_FULL_SIZE or bool(re.search("should_panic|expectedFailure", test.read_text()))
-
-        listing = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
-        issues = [line for line in listing.splitlines() if line.startswith("- ")]
-        self.assertTrue(issues)
-        for issue in issues:
-            with self.subTest(issue=issue):
-                self.assertTrue(any(map(is_expected_to_fail, re.findall(r"\]\(((?:tests|crates)/[^)#]*)", issue))))
 
     def test_every_relative_link_resolves(self):
         folders = "bench", "docs", "examples", "journal", "tests"

@@ -19,6 +19,16 @@ fn the_text_of_the_docs_agrees_with_the_code() {
 }
 
 #[test]
+fn every_known_issue_has_a_test() {
+    passes(1, "python3 tests/docs/test_known_issues.py");
+}
+
+#[test]
+fn what_is_not_promised_goes_wrong_without_mpi() {
+    passes(1, "python3 tests/docs/test_without_mpi.py");
+}
+
+#[test]
 fn the_commands_of_the_docs_work() {
     passes(4, "python3 tests/docs/test_pages.py Commands");
 }
