@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs one rank, so that Hydra or Slurm lets the others outlive its crash. See docs/recovery.md.
+# Runs one rank, so that Hydra or Slurm lets the others outlive its crash. See docs/spares.md.
 # usage: LAUNCHER [OPTION...] shield.sh PROGRAM [ARGUMENT...]
 
 # Both launchers signal the program too, which may mean to go on.

@@ -146,7 +146,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
 
 ## Bugs
-One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../README.md#known-issues).
+One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../docs/known-issues.md).
 - [After one crash, a small disk took no more checkpoints](bugs/abandoned-checkpoint-fills-the-disk-for-good.md)
 - [An abandoned pass's text was written into the result at exit](bugs/abandoned-pass-writes-into-result-at-exit.md)
 - [An abort got the status of a crash that was over](bugs/abort-got-an-old-status.md)

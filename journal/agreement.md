@@ -69,7 +69,7 @@ same spare, every time, and one of them was told later that it had "finalized".
 A spare is promised to the group that the agreement will make, not to a coordinator, so a successor inherits it. A claimant
 renews only the spares below the first that it is refused, which rules out deadlock, and asks for the lowest alone at first, so
 that the loser of a race seldom holds any. Nothing is ever given back; it lapses. A promise without a term would lose a spare
-with each group that dies, and the term costs only the case in [the guide](../docs/recovery.md#spares). A spare whose claims
+with each group that dies, and the term costs only the case in [the guide](../docs/spares.md#spares). A spare whose claims
 have stopped asks a few members whether the group exists, so a lost summons does not let the promise lapse.
 
 With this and the detours, 130,000 seeds of the soak passed, 15,000 of them with black holes and 15,000 with every kind of

@@ -55,7 +55,7 @@ had not recorded before, and have not explained.
 ## A README for newcomers
 **Problem.** Known issues took 3,854 of the README's 4,665 words, and installing began at line 145. Its figures were of four old commits.
 
-The issues moved to [a page of their own](../README.md#known-issues), sorted by cause, and a test holds the README under 900 words.
+The issues moved to [a page of their own](../docs/known-issues.md), sorted by cause, and a test holds the README under 900 words.
 
 **The plot left the README.** [It](compare.svg) and [its runs](compare.json) are of 00ac03d, before [the mends](cost-of-the-mends.md). It also flattered Shoal twice: its first row
 compared steps during a transpose, in which the peers all but stop, and the peers ran unbound, without CUBIC being selected. [The benchmarks](../bench/README.md) now give 0.1.0 against tuned peers, for fixed work.

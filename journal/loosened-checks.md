@@ -71,7 +71,7 @@ by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figure
 | Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which is a known issue |
 | Seeds that are both lossy and forced had over 60 s for a call | No. Nothing promises a speed, but the limit was the test's | It is gone, and so is the exemption of two seeds by name. Four seeds are expected to fail. They are still held to every other check, and to 60 s apart from one member's timeouts |
 | In weather, a late doom such as a revocation put off the error of an earlier fault that had passed. This had not been noticed | No | The error is due from its first cause again, if that is sooner. No seed fails |
-| Any shrink from the fifth generation on could fail, if its group had felt any broken link (59d8733). The workload then tries once more | Yes. It wanted every shrink to succeed, and so a loop without end | It may fail only as [documented](../docs/recovery.md#a-broken-link): five groups in a row with the same members, a broken link in each, and 48 s since the first. No seed fails |
+| Any shrink from the fifth generation on could fail, if its group had felt any broken link (59d8733). The workload then tries once more | Yes. It wanted every shrink to succeed, and so a loop without end | It may fail only as [documented](../docs/by-hand.md#a-broken-link): five groups in a row with the same members, a broken link in each, and 48 s since the first. No seed fails |
 | Ranks that had left the group counted against its majority when out of reach (41f3235) | Yes. It counted in the group, by which both sides of a partition went on | Those within reach now count for it, so only an excess of lost ones excuses anything. No seed fails |
 | A swap was not timed from the loss of one peer while the other was late (8cdcb5c) | There were no swaps at 6873b5f. To time all would be wrong, since that half may be over | Every error that blames a peer is timed from that peer's loss: also in a neighbourhood collective, and also for a kill, a pause or a cut. No seed fails. The rest is staged, as above |
 
@@ -184,7 +184,7 @@ The page had gained many exceptions since 6873b5f. It was held against that comm
 
 ### Taken back
 
-Each promise has its old strength again, or more. What breaks it is a bug, with a line in the [known issues](../README.md#known-issues) and a test that is expected to fail.
+Each promise has its old strength again, or more. What breaks it is a bug, with a line in the [known issues](../docs/known-issues.md) and a test that is expected to fail.
 
 | The exception that has gone | Its test |
 |---|---|

@@ -19,7 +19,7 @@ In an abort, every rank at first connected again and called `PMIx_Abort`. With 1
 That was the wrong guess: one of the next six runs hung too, with only the stopped rank left. Both hangs came at a load of over 100, and twelve runs at a lower load all ended.
 We first blamed the 2 s that the abort has to connect again. But the launcher's event loop is blocked on a mutex in `libprrte`, and reaps nobody.
 With 24 jobs at once, 19 of 192 aborts hung, and so did 2 of 72 jobs of `sh -c 'sleep 1; exit 7'`. Having the other ranks wait for the launcher's kill did not help: 20 of 192.
-That third of the abort's test is now a test of its own, which CI ignores. It is a [known issue](../README.md#launchers-and-signals).
+That third of the abort's test is now a test of its own, which CI ignores. It is a [known issue](../docs/known-issues.md).
 
 ## `mpiexec` in an allocation
 

@@ -1,6 +1,6 @@
 # Unusual programs that still fail
 
-Why each of these [known issues](../README.md#unusual-linking-callbacks-and-handlers) stays.
+Why each of these [known issues](../docs/known-issues.md) stays.
 
 | Program | Reason |
 |---|---|

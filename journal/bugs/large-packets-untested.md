@@ -19,7 +19,7 @@ showed the bug, had already stopped doing so.
 connections that the call would not have. A link that drops large packets now also fails a stalled call that would have sent only small ones.
 One addition for each frame received, not measured.
 
-**What is left** is among the [known issues](../../README.md#known-issues). [Soundings have since been made faster and larger](slow-soundings.md).
+**What is left** is among the [known issues](../../docs/known-issues.md). [Soundings have since been made faster and larger](slow-soundings.md).
 
 **Attacked.** A second reader found a false alarm, with real processes. A rank that had no descriptor left, and no connection to give up, could neither sound nor be sounded.
 If it waited for a message or was waited for, the link was called broken after 8 s, though it was healthy and no data was due. That job succeeded before there were soundings.

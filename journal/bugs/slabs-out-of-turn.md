@@ -1,6 +1,6 @@
 # A transpose keeps copies of the slabs that arrive out of turn
 
-This is open, and a [known issue](../../README.md#known-issues). No answer is wrong, and the memory is given back when the call returns.
+This is open, and a [known issue](../../docs/known-issues.md). No answer is wrong, and the memory is given back when the call returns.
 
 **How it showed.** The worst rank's peak of private memory in two transposes of 48 MiB, in MiB, against a budget of 4. It was measured on eight cores of a busy machine, in two runs each unless a range is given.
 The nodes were joined by TCP over loopback. Their links had no conditions, so the emulator held no frames.

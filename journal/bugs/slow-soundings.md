@@ -24,7 +24,7 @@ where it used to put them off. An inquiry lives for two periods and a second. A 
 With prompt echoes it may make up to 6,000 soundings a second, if its ranks have that many peers. A stalled transpose opens the connections of its later rounds early.
 A process that is being sounded has its service thread read frames. Start-up makes one more socket, to learn the MTU. Speed was not measured.
 
-**What is left** is among the [known issues](../../README.md#known-issues). A sounding that is stuck looks like one behind a long queue, and to send more then would feed a storm. So where many links fail
+**What is left** is among the [known issues](../../docs/known-issues.md). A sounding that is stuck looks like one behind a long queue, and to send more then would feed a storm. So where many links fail
 at once, the process runs out of credits. Banking credits while all is well covers 16 links, and a test that is expected to fail shows 63.
 Sounding all of a transpose's peers was tried on 1,000 emulated nodes of one rank. It took 900,000 sockets within seconds, and on a busy machine healthy nodes were taken for silent.
 So a process with over 128 such peers leaves them to the probes.

@@ -10,7 +10,7 @@ Over loopback the windows are wide, and the peaks of one and the same plain call
 **Fix.** The test was wrong to blame the strides, and is replaced. The program, its sizes, its limit and its job on one node are the same. The job on two nodes is given the cost model of a slow link, and so narrow windows.
 It runs three times, so that it also meets the algorithms that a fast link would choose. With ranks paused at random, the last round then added at most 4.2 MiB to what a rank held as it began, in 78 runs. That is one channel's share.
 
-The peaks themselves are a bug of the library, which this does not mend. It is a [known issue](../../README.md#known-issues) with a test of its own.
+The peaks themselves are a bug of the library, which this does not mend. It is a [known issue](../../docs/known-issues.md) with a test of its own.
 
 **Test.** The new jobs passed 300 runs of 300 at a load of over 100, with at most 3.8 MiB. A copy of 12 MiB that was planted in the last round failed 30 runs of 30, as it did with the old job.
 

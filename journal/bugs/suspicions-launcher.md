@@ -28,7 +28,7 @@ A supervisor that is frozen in start-up is the case `machine_paused_in_startup_h
 
 | What was admitted | Outcome |
 |---|---|
-| A slow link is called broken | [Fixed](full-links.md) for a full link. Round trips of seconds remain a [known issue](../../README.md#known-issues) |
+| A slow link is called broken | [Fixed](full-links.md) for a full link. Round trips of seconds remain a [known issue](../../docs/known-issues.md) |
 | A short accept queue | [Fixed](floods.md) |
 | An agent that blocks in the allocator | Left, and not reproduced. It takes a state of over the 2 MiB that its thread reserves, while the program locks its address space for 7 s. The result is an error, not a wrong answer |
 | No processor for 7 s | No fix is possible. Such a process does just what a paused one does, and that must be an error within 10 s |

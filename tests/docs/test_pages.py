@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Holds the README and docs/ against the code. Their commands run in order, as a new user would type them."""
 
-import contextlib
 import os
 import re
 import shutil
@@ -50,20 +49,6 @@ def shoal(*arguments):
     return subprocess.check_output([SHOAL, *arguments], text=True)
 
 
-@contextlib.contextmanager
-def running_job(model):
-    """Gives the process id of a job that has started, and that lasts as long as it is wanted."""
-    with subprocess.Popen([SHOAL, "run", "--layout", "2x2", model, "10000"], stdin=subprocess.DEVNULL) as job:
-        try:
-            deadline = time.monotonic() + PATIENCE_S
-            while subprocess.run([SHOAL, "status", str(job.pid)], capture_output=True).returncode:
-                assert job.poll() is None and time.monotonic() < deadline, "the job never answered"
-                time.sleep(0.1)
-            yield job.pid
-        finally:
-            job.terminate()
-
-
 class Commands(unittest.TestCase):
     def setUp(self):
         self.home = Path(tempfile.mkdtemp())
@@ -86,11 +71,8 @@ class Commands(unittest.TestCase):
 
     def try_out(self, command):
         print(f"$ {command.line}", flush=True)
-        if command.line.startswith("shoal status"):
-            with running_job(self.home / "model") as pid:  # By its id, since the user may have other jobs.
-                return self.type_in(re.sub(r"^shoal status( PID)?", f"shoal status {pid}", command.line))
         is_to_fail = any(" failed: " in line and "going on" not in line for line in command.shown)
-        output = self.type_in(scaled_down(command.line) + " 2>&1" * bool(command.shown), is_to_fail)
+        output = self.type_in(f"exec 2>&1; {scaled_down(command.line)}", is_to_fail)
         self.assert_shown(command, output)
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
@@ -98,8 +80,9 @@ class Commands(unittest.TestCase):
             self.assert_lost_ranks(command.line)
 
     def assert_shown(self, command: pages.Command, output: str) -> None:
-        """Only in Shoal's messages may numbers differ, since they depend on when a fault falls."""
+        """Numbers in Shoal's messages depend on when a fault falls, and a verdict's measurement on the machine."""
         for line in command.shown:
+            line = line.partition(" delays a message by ")[0]
             pattern = re.sub(r"\d+", r"\\d+", re.escape(line)) if line.startswith("shoal: ") else re.escape(line)
             self.assertRegex(output, pattern)
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""check.py [--small] [NAME...]: runs the tests of the README's known issues, which are all expected to fail.
+"""check.py [--small] [NAME...]: runs the tests of docs/known-issues.md, which are all expected to fail.
 
 Each folder here has a `run PREFIX` that exits with 1 if its bug shows, 0 if the promise holds, and 2 if it could not be staged.
 This script fails if one has begun to pass. Many depend on a race, so that takes three passes in a row.

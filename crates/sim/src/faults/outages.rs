@@ -1,6 +1,6 @@
 //! Outages in which no side has a majority, and which heal before the deadline.
 //!
-//! The ranks follow the recipe of docs/recovery.md. The network falls apart into racks, perhaps one way only and
+//! The ranks follow the recipe of docs/by-hand.md. The network falls apart into racks, perhaps one way only and
 //! perhaps again and again, and the racks come back one by one. Nobody may be left out but a rank that was killed.
 
 use std::cell::RefCell;
