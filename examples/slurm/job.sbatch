@@ -38,7 +38,7 @@ end_earlier_run() {
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
-    [ "$SHOAL_RESUME" = on ] || export SHOAL_RESUME=own
+    [ "$SHOAL_RESUME" = on ] || [ "$SHOAL_RESUME" = finished ] || export SHOAL_RESUME=own
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run
 fi
 if [ "$SHOAL_JOIN" = on ] && [ -d "$SHOAL_JOIN_DIR" ]; then

@@ -14,4 +14,4 @@ The receipt stays, since with `--machines` another launcher may be the one that 
 
 **Cost.** One rename and one sync at the end of a job, and one more request between a rank and its launcher. A launcher that is killed, or that cannot see the directory from where `srun` is called, leaves the folder for the next job to remove.
 
-**What cannot be mended.** [Other launchers](../../tests/known/other_launcher_loses_the_result_and_the_checkpoint) learn that output is lost only when no process of Shoal's is left to hear it. To keep every checkpoint there would have the next job of a chain refused.
+**What this did not mend.** Other launchers learn that output is lost only when no process of Shoal's is left to hear it. To keep every checkpoint there would have the next job of a chain refused. That guess was [wrong](../last-checkpoint.md).

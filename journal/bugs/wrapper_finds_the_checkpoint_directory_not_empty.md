@@ -8,6 +8,6 @@
 
 **Fix.** None, since losing the result and the checkpoint was worse. The changelog has the step.
 
-**Test.** [Its case](../../tests/known/wrapper_finds_the_checkpoint_directory_not_empty) is expected to fail.
+**Since then** [the last checkpoint always stays](../last-checkpoint.md), so this is no longer a bug.
 
 **Cost.** None.

@@ -11,9 +11,10 @@ use crate::arrays::{Array, Arrays};
 use crate::disk::run_name;
 use crate::error::{Result, fail, is_fault};
 use crate::image::Label;
-use crate::memory::Memory;
+use crate::memory::{Inventory, Memory};
 use crate::partners::Partners;
-use crate::saver::Saver;
+use crate::rescue::Rescue;
+use crate::saver::{Demand, Saver};
 use crate::windows::WindowUse;
 use crate::{announce, draw_id, first_rank, program};
 
@@ -22,6 +23,7 @@ use crate::{announce, draw_id, first_rank, program};
 enum Occasion {
     Commit,
     Wait,
+    Sync,
     End,
 }
 
@@ -33,6 +35,8 @@ pub struct Checkpoints<'job> {
     pub(crate) latest: Label,
     /// The number of the latest that this rank knows to be safe.
     pub(crate) confirmed: u64,
+    /// That of the latest which another rank may know to be safe.
+    checked: u64,
     partners: Partners,
     pub(crate) memory: Memory<'job>,
     pub(crate) saver: Option<Saver>,
@@ -48,7 +52,7 @@ pub struct Checkpoints<'job> {
     lost_output: Option<String>,
     /// For a binding that has windows to fill in.
     pub window_use: WindowUse,
-    /// What removes the checkpoints from the disk, once the job has succeeded.
+    /// What marks the disk's checkpoint as finished, once the job has succeeded.
     clean_up: Option<Box<dyn FnOnce() + Send>>,
 }
 
@@ -67,6 +71,7 @@ impl<'job> Checkpoints<'job> {
             comm,
             latest: Label::default(),
             confirmed: 0,
+            checked: 0,
             partners: Partners::default(),
             memory: Memory::default(),
             saver,
@@ -131,11 +136,36 @@ impl<'job> Checkpoints<'job> {
 
     /// Waits until the last commit is confirmed, and the last that was due for the disk is there. All ranks call it.
     pub fn wait(&mut self) -> Result {
+        self.wait_for(Occasion::Wait, Demand::Due)
+    }
+
+    /// Like [`wait`](Self::wait), but the last commit goes to disk whether it is due or not. All ranks call it.
+    pub fn sync(&mut self) -> Result {
+        self.wait_for(Occasion::Sync, Demand::Latest)?;
+        if self.saver.is_none() {
+            let lack = "no checkpoint can go to disk without SHOAL_CHECKPOINT_DIR";
+            self.announce_first(Some(lack.into()))?;
+            fail!(Io, "{lack}");
+        }
+        Ok(())
+    }
+
+    fn wait_for(&mut self, occasion: Occasion, demand: Demand) -> Result {
         check_no_fault()?;
-        self.confirm(Occasion::Wait)?;
+        self.confirm(occasion)?;
         let latest =
             self.memory.image(self.latest.number, self.comm.rank()).map(|image| (self.latest, image));
-        self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest))
+        self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest, demand))
+    }
+
+    /// What this rank can save without the others. No copy may be able to arrive any more.
+    pub(crate) fn rescue(&mut self) -> Rescue {
+        let _ = self.memory.finish_copies();
+        let images = self.memory.images().iter();
+        let images =
+            images.filter(|image| (self.confirmed..=self.checked).contains(&image.number())).cloned();
+        let rescue = |saver: &Saver| saver.rescue(self.comm.rank(), self.confirmed, images.collect());
+        self.saver.as_ref().map(rescue).unwrap_or_default()
     }
 
     /// A program that meets the end of its input at once may go on with its defaults.
@@ -206,7 +236,9 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
+        self.checked = self.latest.number;
         let mut ranks_at = [
+            0,
             0,
             0,
             0,
@@ -216,7 +248,7 @@ impl<'job> Checkpoints<'job> {
         ];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
-        let [commit, wait, end, restorers, early_origins, overwriters] = ranks_at;
+        let [commit, wait, sync, end, restorers, early_origins, overwriters] = ranks_at;
         let seeds = std::mem::take(&mut self.arrays.seeds);
         if overwriters > 0 {
             seeds.check(&self.comm)?;
@@ -228,7 +260,7 @@ impl<'job> Checkpoints<'job> {
         if ranks_at[occasion as usize] != self.comm.size() {
             fail!(
                 Misuse,
-                "ranks disagree on when to commit: {commit} commit, {wait} wait and {end} have finished"
+                "ranks disagree on when to commit: {commit} commit, {wait} wait, {sync} sync and {end} have finished"
             );
         }
         Ok(())
@@ -241,12 +273,13 @@ impl<'job> Checkpoints<'job> {
         self.sync_output()?;
         self.confirm(Occasion::End)?;
         if let Some(saver) = &mut self.saver {
-            self.clean_up = Some(Box::new(saver.end_pass(&self.comm, self.latest)?));
+            let image = self.memory.image(self.latest.number, self.comm.rank());
+            self.clean_up = Some(Box::new(saver.end_pass(&self.comm, self.latest, image)?));
         }
         Ok(())
     }
 
-    /// For when all have agreed that the loop is finished. The job may yet fail, so the disk's checkpoint stays until all have finalized.
+    /// For when all have agreed that the loop is finished. The job may yet fail, so the run is finished only once all have finalized.
     pub(crate) fn end_run(&mut self) {
         self.comm.become_world();
         if let Some(clean_up) = self.clean_up.take() {
@@ -262,13 +295,18 @@ impl<'job> Checkpoints<'job> {
         self.window_use = WindowUse::default();
         self.first_balance = self.comm.backlog().balance;
         self.meet()?;
+        // Any of them may be chosen, and so be confirmed.
+        self.checked = u64::MAX;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);
+        let of_confirmed = self.memory.images().iter().find(|image| image.number() == self.confirmed);
+        let lost_pass = of_confirmed.map_or(0, |image| image.header.label.pass);
         self.latest.number = inventory.as_ref().map_or(0, |it| it.number());
         self.memory.keep_only(|number| number <= self.latest.number);
+        self.checked = self.latest.number;
         match inventory {
-            Some(inventory) => self.memory.repair(&self.comm, &self.partners, &inventory)?,
+            Some(inventory) => self.adopt(&inventory)?,
             None if self.confirmed > 0 || self.saver.as_ref().and_then(Saver::oldest).is_some() => {
-                self.load()?
+                self.load(lost_pass)?
             }
             None => {}
         }
@@ -279,6 +317,19 @@ impl<'job> Checkpoints<'job> {
             saver.begin_pass(&self.comm, number)?;
         }
         Ok(number)
+    }
+
+    /// Mends the checkpoint that was chosen. It takes the place of the confirmed one, whose lost copies are not made again.
+    fn adopt(&mut self, inventory: &Inventory) -> Result {
+        self.memory.repair(&self.comm, &self.partners, inventory)?;
+        if (1..self.latest.number).contains(&self.confirmed) {
+            if inventory.lacks_copies {
+                self.memory.finish_copies()?;
+            }
+            self.comm.barrier()?;
+            self.confirmed = self.latest.number;
+        }
+        Ok(())
     }
 
     /// Tells the spares what the others know, and chooses partners.
@@ -305,9 +356,12 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Goes back to the disk's checkpoint, since memory lacks some of the last that was confirmed.
-    fn load(&mut self) -> Result {
+    /// `lost_pass` is the pass that captured that, or 0 if this rank has none of it.
+    fn load(&mut self, lost_pass: u64) -> Result {
         let (lost, ranks) = (self.confirmed, self.latest.ranks);
-        let choice = self.saver.as_mut().map_or(Ok(None), |saver| saver.go_back(&self.comm))?;
+        let pass = self.comm.allreduce_one(lost_pass, Operation::Max)?;
+        let captured = (pass != 0).then_some(Label { number: lost, pass, ..self.latest });
+        let choice = self.saver.as_mut().map_or(Ok(None), |saver| saver.go_back(&self.comm, captured))?;
         let (Some(Saver { disk, .. }), Some(label)) = (&self.saver, choice) else {
             if lost == 0 {
                 return Ok(());

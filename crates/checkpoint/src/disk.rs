@@ -4,9 +4,10 @@
 //! run-JOB/job                              the job's `Record`. Shoal's first release wrote none
 //!         NUMBER-RANKS-PASS/rank-0 ...     each is written under another name, synced, and then renamed
 //!                           confirmed      made once the files are counted. Only then does the checkpoint exist
+//!                           vouched        only during a [rescue](crate::rescue)
 //!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
 //!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
-//! finished-JOB                             the same folder once all have, until the launcher knows the job's status
+//! finished-JOB                             the same folder once all have. It stays until a later job has saved a checkpoint
 //! ```
 //!
 //! No name is used twice, and no file is rewritten. So a rank that wakes after the job has left it out can only add what is true.
@@ -29,7 +30,9 @@ const CONFIRMED: &str = "confirmed";
 const COUNTING: &str = "counting-";
 const FINISHED: &str = "finished-";
 const RECORD: &str = "job";
+const RUNNING: &str = "run-";
 const UNFINALIZED: &str = "unfinalized-";
+const VOUCHED: &str = "vouched";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,7 +59,16 @@ pub struct Disk(pub PathBuf);
 
 impl Disk {
     pub fn run_folder(&self, run: u64) -> PathBuf {
-        self.0.join(run_name(run))
+        if self.is_finished(run) { self.finished_folder(run) } else { self.0.join(run_name(run)) }
+    }
+
+    fn finished_folder(&self, run: u64) -> PathBuf {
+        self.0.join(format!("{FINISHED}{run:016x}"))
+    }
+
+    /// If the user has put a copy back under the first name, that counts.
+    pub fn is_finished(&self, run: u64) -> bool {
+        !self.0.join(run_name(run)).exists() && self.finished_folder(run).exists()
     }
 
     pub fn folder(&self, Label { run, number, ranks, pass }: Label) -> PathBuf {
@@ -153,14 +165,47 @@ impl Disk {
     /// Returns once the image would outlive a loss of power.
     pub fn write(&self, label: Label, image: &Image) -> Result {
         let (folder, path) = (self.folder(label), self.file(label, image.header.rank));
-        let unfinished = folder.join(format!("unfinished-{}", image.header.rank));
+        // In a rescue, both holders of an image may write it.
+        let unfinished = folder.join(format!("unfinished-{}-{:016x}", image.header.rank, draw_id()));
         let attempt = || {
             ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
-            write_new(&unfinished, &image.labelled(label).bytes)?;
+            let mut file = create_new(&unfinished)?;
+            image.write_as(label, &mut file)?;
+            file.sync_all()?;
             fs::rename(&unfinished, &path)?;
             sync(&folder)
         };
-        attempt().map_err(cannot("write", &path))
+        attempt().inspect_err(|_| _ = fs::remove_file(&unfinished)).map_err(cannot("write", &path))
+    }
+
+    pub fn has_file(&self, label: Label, rank: Rank) -> Result<bool> {
+        exists(&self.file(label, rank))
+    }
+
+    /// Notes that the checkpoint was confirmed in memory.
+    pub fn vouch(&self, label: Label) -> Result {
+        let folder = self.folder(label);
+        ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))
+            .and_then(|()| {
+                ignoring(io::ErrorKind::AlreadyExists, create_new(&folder.join(VOUCHED)).map(drop))
+            })
+            .map_err(cannot("write to", &folder))
+    }
+
+    /// For whoever has just written the file of `rank`. It returns true for one of those that make the mark.
+    pub fn confirm_if_vouched_and_whole(&self, label: Label, rank: Rank) -> Result<bool> {
+        // All ranks come here, so none lists the folder. Each looks on from its own file, and all but the last few soon miss one.
+        for other in (rank + 1..label.ranks as Rank).chain(0..rank) {
+            if !self.has_file(label, other)? {
+                return Ok(false);
+            }
+        }
+        let voucher = self.folder(label).join(VOUCHED);
+        if !exists(&voucher)? {
+            return Ok(false);
+        }
+        self.confirm(label, || false)?;
+        Ok(fs::remove_file(voucher).is_ok())
     }
 
     /// The image takes over the memory of `buffer`.
@@ -252,27 +297,14 @@ impl Disk {
         ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
     }
 
-    /// Hides the run from later programs, and has it removed. Shoal's launchers do that only if the job succeeds.
-    pub fn retire_run(&self, run: u64) -> Result {
-        if self.has_users_files(run)? {
-            let mut folders = self.labels(run)?.into_iter().map(|label| self.folder(label));
-            return folders.try_for_each(|folder| retire(&folder, &folder.with_extension("finished")));
+    /// Keeps the run's checkpoint, but only for a job that asks for a finished one. A run that has none is removed.
+    pub fn finish_run(&self, run: u64) -> Result {
+        if !self.labels(run)?.into_iter().any(|label| self.has(label).unwrap_or(true)) {
+            return self.remove_run(run);
         }
-        retire(&self.run_folder(run), &self.retired_folder(run))
-    }
-
-    fn retired_folder(&self, run: u64) -> PathBuf {
-        self.0.join(format!("{FINISHED}{run:016x}"))
-    }
-
-    /// Those of a script's earlier program, or of a launcher that was killed.
-    pub fn remove_retired(&self) -> Result {
-        let runs = list(&self.0)?
-            .into_iter()
-            .filter_map(|it| u64::from_str_radix(it.strip_prefix(FINISHED)?, 16).ok());
-        runs.map(|run| self.retired_folder(run)).try_for_each(|folder| {
-            ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
-        })
+        let folder = self.run_folder(run);
+        let renamed = fs::rename(&folder, self.finished_folder(run)).and_then(|()| sync(&self.0));
+        ignoring(io::ErrorKind::NotFound, renamed).map_err(cannot("rename", &folder))
     }
 
     fn unfinalized(&self, Label { run, pass, .. }: Label) -> PathBuf {
@@ -293,10 +325,13 @@ impl Disk {
         fs::remove_file(folder.join(rank.to_string())).and_then(|()| fs::remove_dir(folder)).is_ok()
     }
 
+    /// Finished or not.
     pub fn runs(&self) -> Result<Vec<u64>> {
-        let parse = |name: &String| u64::from_str_radix(name.strip_prefix("run-")?, 16).ok();
-        let exact = |name: &String| parse(name).filter(|&run| self.run_folder(run).ends_with(name));
-        Ok(list(&self.0)?.iter().filter_map(exact).collect())
+        let parse = |name: &String| {
+            let digits = name.strip_prefix(RUNNING).or(name.strip_prefix(FINISHED))?;
+            u64::from_str_radix(digits, 16).ok().filter(|&run| self.run_folder(run).ends_with(name))
+        };
+        Ok(list(&self.0)?.iter().filter_map(parse).collect())
     }
 
     /// Those of all the run's folders, whole or not, in ascending order.
@@ -341,17 +376,8 @@ fn parse_label(run: u64, name: &str) -> Option<Label> {
     Some(Label { run, number: number.parse().ok()?, ranks: ranks.parse().ok()?, pass })
 }
 
-/// The two paths differ only in their last names.
-fn retire(folder: &Path, hidden: &Path) -> Result {
-    let retired = fs::rename(folder, hidden).and_then(|()| sync(&folder.with_file_name(""))).and_then(|()| {
-        let name = folder.file_name().unwrap_or_default().to_string_lossy();
-        if shoal::progress::ending::bequeath(hidden, &name) { Ok(()) } else { fs::remove_dir_all(hidden) }
-    });
-    ignoring(io::ErrorKind::NotFound, retired).map_err(cannot("remove", folder))
-}
-
 pub fn run_name(run: u64) -> OsString {
-    format!("run-{run:016x}").into()
+    format!("{RUNNING}{run:016x}").into()
 }
 
 /// A folder that is not there is empty.

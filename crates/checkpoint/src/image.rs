@@ -10,6 +10,7 @@
 //! | 8 | The CRC-64/NVME of all before it, little-endian |
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, Digest};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use shoal::Rank;
 use shoal_os::Region;
 
-use crate::limits::COPY_BYTES;
+use crate::limits::{COPY_BYTES, WRITE_BYTES};
 
 const MAGIC: &[u8] = b"SHOALCKP";
 const VERSION: u32 = 2;
@@ -52,6 +53,14 @@ pub struct Header {
     pub types: BTreeMap<String, String>,
 }
 
+impl Header {
+    /// All that comes before the arrays.
+    fn encode(&self) -> Vec<u8> {
+        let encoded = postcard::to_allocvec(&(self, &self.types)).expect("a header is plain data");
+        [MAGIC, &VERSION.to_le_bytes(), &encoded].concat()
+    }
+}
+
 #[derive(Clone)]
 pub struct Image {
     pub header: Header,
@@ -66,8 +75,7 @@ impl Image {
         regions: impl Iterator<Item = &'a Region>,
         mut buffer: Vec<u8>,
     ) -> Self {
-        let encoded = postcard::to_allocvec(&(&header, &header.types)).expect("a header is plain data");
-        let front = [MAGIC, &VERSION.to_le_bytes(), &encoded].concat();
+        let front = header.encode();
         let data_bytes: usize = header.arrays.iter().map(|array| array.1).sum();
         fit(&mut buffer, front.len() + data_bytes + size_of::<u64>());
         buffer[..front.len()].copy_from_slice(&front);
@@ -110,14 +118,25 @@ impl Image {
         Ok(Self { header, data_offset: covered.len() - data.len(), bytes })
     }
 
-    /// The same arrays under `label`, for a checkpoint that a later pass sends to disk.
-    pub fn labelled(&self, label: Label) -> Self {
-        if label == self.header.label {
-            return self.clone();
+    /// Writes the same arrays under `label`. It fails if they have changed, so that damage never gets a good checksum.
+    pub fn write_as(&self, label: Label, file: &mut impl Write) -> io::Result<()> {
+        let (covered, sum) = self.bytes.split_last_chunk().expect("it has been checked");
+        let (old_front, data) = covered.split_at(self.data_offset);
+        let front = Header { label, ..self.header.clone() }.encode();
+        let (mut old, mut new, mut part) = (Digest::new(CRC), Digest::new(CRC), Vec::new());
+        old.update(old_front);
+        new.update(&front);
+        file.write_all(&front)?;
+        for chunk in data.chunks(WRITE_BYTES) {
+            chunk.clone_into(&mut part);
+            old.update(&part);
+            new.update(&part);
+            file.write_all(&part)?;
         }
-        let header = Header { label, ..self.header.clone() };
-        let data = &self.bytes[self.data_offset..self.bytes.len() - size_of::<u64>()];
-        shoal_os::scope(|scope| Self::capture(header, [scope.borrow(data)].iter(), Vec::new()))
+        if old.finalize() != u64::from_le_bytes(*sum) {
+            return Err(io::Error::other("its image has changed in memory"));
+        }
+        file.write_all(&new.finalize().to_le_bytes())
     }
 
     pub fn number(&self) -> u64 {
@@ -159,6 +178,18 @@ mod tests {
         assert_eq!(image.array("step").unwrap(), 560u64.to_le_bytes());
         assert_eq!(image.array("level").unwrap(), [1.5f64, -0.25].map(f64::to_le_bytes).concat());
         assert_eq!(image.array("flow"), None);
+    }
+
+    #[test]
+    fn an_image_is_written_under_another_label_unless_it_has_changed() {
+        let mut image = Image::open(VERSION_1.to_vec().into()).unwrap();
+        let (label, mut file) = (Label { pass: u64::MAX, ..image.header.label }, Vec::new());
+        image.write_as(label, &mut file).unwrap();
+        let copy = Image::open(file.into()).unwrap();
+        assert_eq!((copy.header.label, copy.array("level")), (label, image.array("level")));
+
+        Arc::make_mut(&mut image.bytes)[image.data_offset] ^= 1;
+        assert!(image.write_as(label, &mut Vec::new()).is_err());
     }
 
     #[test]

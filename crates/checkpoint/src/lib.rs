@@ -36,6 +36,7 @@ mod limits;
 mod memory;
 mod partners;
 mod program;
+mod rescue;
 mod resilient;
 mod run;
 mod saver;

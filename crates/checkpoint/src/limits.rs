@@ -7,6 +7,9 @@ pub const FUTILE_PASSES: usize = 10;
 /// An array is copied this much at a time, so that its checksum reads it from the cache.
 pub const COPY_BYTES: usize = 128 << 10;
 
+/// An image goes to its file this much at a time, which is a whole stripe on most parallel file systems.
+pub const WRITE_BYTES: usize = 1 << 20;
+
 /// The stack of a thread that writes or removes files.
 pub const STACK_BYTES: usize = 256 << 10;
 

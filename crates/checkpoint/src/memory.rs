@@ -29,17 +29,25 @@ struct Holding {
 }
 
 /// Who has the images of one checkpoint, by their owners' ranks. None is missing.
-pub struct Inventory(Vec<Vec<Holding>>);
+pub struct Inventory {
+    by_owner: Vec<Vec<Holding>>,
+    /// A fault has cut some of its copies short, so the checkpoint before it has more.
+    pub lacks_copies: bool,
+}
 
 impl Inventory {
     pub fn number(&self) -> u64 {
-        self.0[0][0].number
+        self.by_owner[0][0].number
     }
 }
 
 impl<'job> Memory<'job> {
     pub fn image(&self, number: u64, owner: Rank) -> Option<&Image> {
         self.images.iter().find(|image| (image.number(), image.header.rank) == (number, owner))
+    }
+
+    pub fn images(&self) -> &[Image] {
+        &self.images
     }
 
     pub fn buffer(&mut self) -> Vec<u8> {
@@ -112,12 +120,17 @@ impl<'job> Memory<'job> {
         comm.allgatherv(&own, &mut all, &counts)?;
 
         let numbers: BTreeSet<_> = all.iter().map(|holding| holding.number).collect();
+        let copies = |number| all.iter().filter(|holding| holding.number == number).count();
         Ok(numbers.into_iter().rev().find_map(|number| {
             let mut by_owner = vec![Vec::new(); comm.size()];
             for holding in all.iter().filter(|holding| holding.number == number) {
                 by_owner[holding.owner].push(*holding);
             }
-            by_owner.iter().all(|holdings| !holdings.is_empty()).then_some(Inventory(by_owner))
+            let lacks_copies = copies(number) < copies(number - 1);
+            by_owner
+                .iter()
+                .all(|holdings| !holdings.is_empty())
+                .then_some(Inventory { by_owner, lacks_copies })
         }))
     }
 
@@ -128,12 +141,14 @@ impl<'job> Memory<'job> {
         partners: &Partners,
         inventory: &Inventory,
     ) -> Result {
-        let homeless = inventory.0.iter().filter(|holdings| holdings.iter().all(|it| it.holder != it.owner));
+        let homeless =
+            inventory.by_owner.iter().filter(|holdings| holdings.iter().all(|it| it.holder != it.owner));
         self.start_copies(comm, homeless.map(|holdings| (holdings[0], holdings[0].owner)));
         self.finish_copies()?;
 
         let is_safe = |it: &Holding| comm.size() == 1 || partners.are_apart(it.holder, it.owner);
-        let exposed = inventory.0.iter().filter(|holdings| !holdings.iter().any(is_safe)).map(|it| it[0]);
+        let exposed =
+            inventory.by_owner.iter().filter(|holdings| !holdings.iter().any(is_safe)).map(|it| it[0]);
         self.start_copies(
             comm,
             exposed.map(|it| (Holding { holder: it.owner, ..it }, partners.of(it.owner))),

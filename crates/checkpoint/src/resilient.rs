@@ -20,6 +20,7 @@ use shoal::{Communicator, Failure, FailureKind};
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::limits::{FUTILE_PASSES, NEWCOMER_POLL, REBUILD_PERIOD};
+use crate::rescue::Rescue;
 use crate::{announce, first_rank, share};
 
 const HAS_SUCCEEDED: u32 = 1;
@@ -63,18 +64,33 @@ pub fn run_resilient_with<'job, T>(
             "the program communicated before the resilient loop, which a spare could not do; move that inside"
         );
     }
-    let checkpoints = Checkpoints::new(world.clone())?;
+    let mut checkpoints = Checkpoints::new(world.clone())?;
     let spared = checkpoints.folder_name();
     // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.
     let give_up_files = move || {
         drop(shoal_os::open_files::disconnect_all(&spared));
         on_exclusion();
     };
-    world.watching_for_exclusion(give_up_files, || run_passes(checkpoints, pass))
+    world.watching_for_exclusion(give_up_files, || {
+        let mut rescue = Rescue::default();
+        let result = run_passes(&mut checkpoints, &mut rescue, pass);
+        if result.as_ref().is_err_and(|error| !is_eviction(error)) && checkpoints.saver.is_some() {
+            rescue.finish();
+            // The first to return may end the job. Without a quorum this fails, but then all have had the time of the outage.
+            let _ = checkpoints.comm.agree(0);
+        }
+        result
+    })
 }
 
+fn is_eviction(error: &Error) -> bool {
+    matches!(error, Error::Call(shoal::Error::Failure(failure)) if failure.kind == FailureKind::Evicted)
+}
+
+/// It leaves in `rescue` what this rank had after its last pass.
 fn run_passes<'job, T>(
-    mut checkpoints: Checkpoints<'job>,
+    checkpoints: &mut Checkpoints<'job>,
+    rescue: &mut Rescue,
     mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
     let (mut last_fault, mut futile_passes) = (None, 0);
@@ -82,12 +98,12 @@ fn run_passes<'job, T>(
     let mut broken_since = None;
     loop {
         let confirmed = checkpoints.confirmed;
-        let mut result = begin(&mut checkpoints, last_fault.as_ref())
+        let mut result = begin(checkpoints, last_fault.as_ref())
             .and_then(|world| {
                 checkpoints.check_no_input_missed()?;
                 checkpoints.enter_program();
                 checkpoints.comm.revoke_all_on(crate::is_fault);
-                let result = pass(world, &mut checkpoints);
+                let result = pass(world, checkpoints);
                 checkpoints.comm.revoke_all_on(|_| false);
                 checkpoints.check_no_input_missed().and(result)
             })
@@ -99,15 +115,16 @@ fn run_passes<'job, T>(
             result = result.map_err(|error| Error::Final(ErrorKind::Abandoned, text(error)));
         }
 
-        let comm = &checkpoints.comm;
         let own_flags = match &result {
             Ok(_) => HAS_SUCCEEDED | CAN_GO_ON,
             Err(error) => {
-                comm.revoke_all();
+                checkpoints.comm.revoke_all();
                 if error.is_fault() { CAN_GO_ON } else { 0 }
             }
         };
-        let vote = through_outages(|| comm.agree(own_flags))?;
+        *rescue = checkpoints.rescue();
+        let comm = &checkpoints.comm;
+        let vote = through_outages(rescue, || comm.agree(own_flags))?;
         if vote.flags & CAN_GO_ON == 0 {
             return Err(share_reason(comm, result.err().filter(|error| !error.is_fault()))?);
         }
@@ -120,13 +137,14 @@ fn run_passes<'job, T>(
         comm.revoke_all();
         last_fault = vote.unacknowledged.map(Error::from).or(result.err());
         checkpoints.comm = loop {
-            match rebuild(comm) {
+            match rebuild(comm, rescue) {
                 // A broken link is waited for like any other outage.
                 Err(Error::Call(shoal::Error::Failure(refusal)))
                     if refusal.kind == FailureKind::BrokenLink =>
                 {
                     give_up_if_all(
                         comm,
+                        rescue,
                         is_overdue(comm, *broken_since.get_or_insert_with(Instant::now)),
                         refusal,
                     )?;
@@ -135,6 +153,9 @@ fn run_passes<'job, T>(
                 result => break result?,
             }
         };
+        if let (true, Some(saver)) = (std::mem::take(rescue).has_started(), &mut checkpoints.saver) {
+            saver.note_rescue();
+        }
     }
 }
 
@@ -149,21 +170,27 @@ fn is_launch_ending() -> bool {
 }
 
 /// Ranks lose hope at different times, so they vote on giving up.
-fn give_up_if_all(comm: &Communicator, is_hopeless: bool, reason: Failure) -> Result {
-    if through_outages(|| comm.agree(is_hopeless.into()))?.flags == 0 { Ok(()) } else { Err(reason.into()) }
+fn give_up_if_all(comm: &Communicator, rescue: &Rescue, is_hopeless: bool, reason: Failure) -> Result {
+    // Any wait may be ended by a time limit.
+    rescue.start();
+    if through_outages(rescue, || comm.agree(is_hopeless.into()))?.flags == 0 {
+        Ok(())
+    } else {
+        Err(reason.into())
+    }
 }
 
 /// If the spares have run out and new ones may join, it waits for them as long as it would for the network.
-fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
+fn rebuild<'job>(comm: &Communicator<'job>, rescue: &Rescue) -> Result<Communicator<'job>> {
     let (since, mut has_announced) = (Instant::now(), false);
     loop {
         let vacancies = comm.vacancies();
-        let shortage = match through_outages(|| comm.rebuild()) {
+        let shortage = match through_outages(rescue, || comm.rebuild()) {
             Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::TooFewSpares => failure,
             result => return Ok(result?),
         };
         let was_ending = is_launch_ending();
-        give_up_if_all(comm, vacancies == 0 || was_ending || is_overdue(comm, since), shortage)?;
+        give_up_if_all(comm, rescue, vacancies == 0 || was_ending || is_overdue(comm, since), shortage)?;
         let tried_at = Instant::now();
         while comm.vacancies() == vacancies
             && is_launch_ending() == was_ending
@@ -211,10 +238,10 @@ fn share_reason(comm: &Communicator, own: Option<Error>) -> Result<Error> {
 }
 
 /// Repeats a vote until the network is back. The library ends the attempts at `SHOAL_OUTAGE_DEADLINE`, with another error.
-fn through_outages<T>(call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
+fn through_outages<T>(rescue: &Rescue, call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
     loop {
         match call() {
-            Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::NoQuorum => {}
+            Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::NoQuorum => rescue.start(),
             result => return result,
         }
     }

@@ -16,6 +16,8 @@ pub struct Run {
     pub id: u64,
     /// The checkpoint of an earlier job from which this one has started.
     pub origin: Option<Label>,
+    /// The runs that had finished when this one began.
+    pub finished: Vec<u64>,
 }
 
 type Removal = fn(&Disk, u64) -> Result;
@@ -24,11 +26,10 @@ fn batch_job() -> Option<String> {
     env::var("SLURM_JOB_ID").ok()
 }
 
-/// The checkpoint from which a new job goes on.
-pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
-    // Each checkpoint at which some job has stopped, and whether that was the same batch job as this.
+/// Each checkpoint at which one of the `runs` has stopped, and whether that was the same batch job as this.
+fn last_checkpoints(disk: &Disk, runs: &[u64]) -> Result<Vec<(Label, bool)>> {
     let (mut found, mut outdated) = (BTreeMap::<Label, bool>::new(), Vec::new());
-    for run in disk.runs()? {
+    for &run in runs {
         let (latest, record) = (disk.latest(run)?, disk.record(run)?);
         outdated.extend(latest.and(record.clone()).into_iter().flat_map(Record::lineage));
         let (origin, theirs) = record.map_or((None, None), |record| (record.origin, record.batch_job));
@@ -41,15 +42,31 @@ pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
     let is_outdated = |label: &Label| {
         outdated.iter().any(|it| it == label || it.run == label.run && it.number > label.number)
     };
-    let found = Vec::from_iter(found.into_iter().filter(|(label, _)| !is_outdated(label)));
+    Ok(found.into_iter().filter(|(label, _)| !is_outdated(label)).collect())
+}
+
+/// The checkpoint from which a new job goes on, and the runs that had finished before it.
+pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<(Option<Label>, Vec<u64>)> {
+    let (finished, unfinished): (Vec<_>, Vec<_>) =
+        disk.runs()?.iter().partition(|&&run| disk.is_finished(run));
+    let mut found = last_checkpoints(disk, &unfinished)?;
+    if found.is_empty() && resume == Resume::Finished {
+        found = last_checkpoints(disk, &finished)?;
+    }
     let directory = disk.0.display();
-    match (&*found, resume) {
-        ([], Resume::Off) => Ok(None),
+    let origin = match (&*found, resume) {
+        ([], Resume::Off) => None,
         ([], _) => {
-            announce(format_args!("{directory} has no checkpoint, so the run starts from the beginning"));
-            Ok(None)
+            let rest = match finished.is_empty() || resume == Resume::Finished {
+                true => "",
+                false => " but that of a finished job, which takes SHOAL_RESUME=finished",
+            };
+            announce(format_args!(
+                "{directory} has no checkpoint{rest}, so the run starts from the beginning"
+            ));
+            None
         }
-        (&[(label, _)], Resume::On) | (&[(label, true)], Resume::Own) => Ok(Some(label)),
+        (&[(label, _)], Resume::On | Resume::Finished) | (&[(label, true)], Resume::Own) => Some(label),
         ([_], _) => fail!(
             Checkpoint,
             "{directory} has the checkpoint of an earlier job; set SHOAL_RESUME=on to go on from it, or else remove it"
@@ -64,7 +81,8 @@ pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
                 folders.join(", ")
             )
         }
-    }
+    };
+    Ok((origin, finished))
 }
 
 impl Run {
@@ -103,6 +121,9 @@ impl Run {
                 disk.remove(label)?;
             }
         }
+        if saved.is_some_and(|saved| saved.run == *id) {
+            self.finished.iter().try_for_each(|&run| disk.remove_run(run))?;
+        }
         match self.idle_origin() {
             Some(origin) if saved == Some(origin) => {
                 let mut older = disk.labels(origin.run)?.into_iter().filter(|label| *label < origin);
@@ -118,12 +139,14 @@ impl Run {
     }
 
     /// The oldest go first, so that a crash leaves none without the one that outdates it.
-    fn remove_origin(&self, remove: Removal) -> Result {
+    /// `last` is for the origin itself.
+    fn remove_origin(&self, last: Removal) -> Result {
         let Some(origin) = self.idle_origin() else { return Ok(()) };
         let runs = self.disk.runs()?;
-        let idle =
+        let mut idle =
             self.ancestors()?.into_iter().filter(|it| runs.contains(&it.run) && !self.disk.is_in_use(it.run));
-        idle.chain([origin]).try_for_each(|label| self.remove_runs_up_to(label, remove))
+        idle.try_for_each(|label| self.remove_runs_up_to(label, Disk::remove_run))?;
+        self.remove_runs_up_to(origin, last)
     }
 
     /// Removes the run of `origin`, and those that started from there, unless they have saved a later checkpoint.
@@ -140,8 +163,8 @@ impl Run {
         Ok(())
     }
 
-    /// For a job whose ranks have all finalized.
-    pub fn remove(&self) -> Result {
-        self.remove_origin(Disk::retire_run).and(self.disk.retire_run(self.id))
+    /// For a job whose ranks have all finalized. One that has saved nothing of its own leaves the checkpoint that it started from.
+    pub fn finish(&self) -> Result {
+        self.remove_origin(Disk::finish_run).and(self.disk.finish_run(self.id))
     }
 }

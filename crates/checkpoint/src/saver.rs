@@ -13,18 +13,19 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal::init::settings::{Resume, Settings};
-use shoal::{Communicator, InPlace, Operation};
+use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::disk::Disk;
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::image::{Image, Label};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
+use crate::rescue::{Holdings, Rescue, label_of_rescue};
 use crate::run::{Run, choose_origin};
 use crate::task::Task;
 use crate::{announce, first_rank, program, share};
 
 /// What all ranks know of the disk. It changes only after a collective, and each pass begins with the newest that is left.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Ledger {
     /// Counts the changes. It is 0 until the job has looked at the disk.
     version: u64,
@@ -33,6 +34,8 @@ struct Ledger {
     origin: Option<Label>,
     /// That of the job that wrote the origin, if it is known.
     origins_build: Option<u64>,
+    /// The runs that had finished when this one began.
+    finished: Vec<u64>,
     saved: Option<Label>,
     pending: Option<Label>,
     /// A recovery has begun to abandon the checkpoints with higher numbers, so none of them may be chosen.
@@ -53,6 +56,14 @@ struct Work {
     counting: Option<Task>,
     /// Dropping it tells the count that no more files will come.
     hope: Option<Sender<()>>,
+}
+
+/// Which commit a wait needs on disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Demand {
+    /// The last that was due.
+    Due,
+    Latest,
 }
 
 pub struct Saver {
@@ -89,7 +100,8 @@ impl Saver {
     }
 
     fn run(&self) -> Run {
-        Run { disk: self.disk.clone(), id: self.job, origin: self.ledger.origin }
+        let Ledger { origin, finished, .. } = self.ledger.clone();
+        Run { disk: self.disk.clone(), id: self.job, origin, finished }
     }
 
     /// The number of the oldest checkpoint on disk to which the job could go back.
@@ -103,7 +115,8 @@ impl Saver {
     pub fn meet(&mut self, comm: &Communicator, any_founder: bool) -> Result<u64> {
         let newest = comm.allreduce_one(self.ledger.version, Operation::Max)?;
         let teller = first_rank(comm, self.ledger.version == newest)?.expect("some rank has the newest");
-        let own = if newest == 0 && comm.rank() == teller { self.open(any_founder)? } else { self.ledger };
+        let own =
+            if newest == 0 && comm.rank() == teller { self.open(any_founder)? } else { self.ledger.clone() };
         let ledger = share(comm, &own, teller)?;
         // Once there is work to lose, a disk that has gone away must not end the job.
         if newest == 0 && any_founder && ledger.saved.is_none() && !self.disk.run_folder(self.job).is_dir() {
@@ -113,14 +126,14 @@ impl Saver {
             self.work = Work::default();
         }
         (self.ledger, self.was_interrupted) = (ledger, true);
-        Ok(ledger.saved.map_or(0, |label| label.number))
+        Ok(self.ledger.saved.map_or(0, |label| label.number))
     }
 
     fn open(&self, any_founder: bool) -> Result<Ledger> {
         let build = program::build();
-        let (origin, latest) = if any_founder {
-            let origin = choose_origin(&self.disk, self.resume)?;
-            if let Err(error) = self.disk.remove_retired().and(self.disk.remove_half_written()) {
+        let (origin, finished, latest) = if any_founder {
+            let (origin, finished) = choose_origin(&self.disk, self.resume)?;
+            if let Err(error) = self.disk.remove_half_written() {
                 announce(format_args!("{error}"));
             }
             let begun = Run { origin, ..self.run() }.begin(build);
@@ -128,14 +141,26 @@ impl Saver {
             if origin.is_none() {
                 begun?;
             }
-            (origin, None)
+            (origin, finished, None)
         } else {
             announce(format_args!("every rank that had a checkpoint in memory has been lost"));
-            (self.disk.record(self.job)?.and_then(|record| record.origin), self.disk.latest(self.job)?)
+            (
+                self.disk.record(self.job)?.and_then(|record| record.origin),
+                Vec::new(),
+                self.disk.latest(self.job)?,
+            )
         };
         let record = origin.map_or(Ok(None), |origin| self.disk.record(origin.run))?;
         let origins_build = record.and_then(|record| record.build);
-        Ok(Ledger { version: 1, build, origin, origins_build, saved: latest.or(origin), ..Ledger::default() })
+        Ok(Ledger {
+            version: 1,
+            build,
+            origin,
+            origins_build,
+            finished,
+            saved: latest.or(origin),
+            ..Ledger::default()
+        })
     }
 
     /// For an array that checkpoint `number` lacks. The build that wrote that may name an array late, but another has added it.
@@ -150,8 +175,8 @@ impl Saver {
         Ok(())
     }
 
-    /// Chooses the latest checkpoint on disk. All ranks call it.
-    pub fn go_back(&mut self, comm: &Communicator) -> Result<Option<Label>> {
+    /// Chooses the latest checkpoint on disk, in place of the one that was captured as `lost`. All ranks call it.
+    pub fn go_back(&mut self, comm: &Communicator, lost: Option<Label>) -> Result<Option<Label>> {
         let (choice, later) =
             if comm.rank() == 0 { self.run().choose(self.ledger.ceiling)? } else { (None, Vec::new()) };
         self.ledger.saved = share(comm, &choice, 0)?;
@@ -161,6 +186,10 @@ impl Saver {
         }
         if let Some(saved) = self.ledger.saved {
             self.abandon_beyond(comm, saved.number, |disk| {
+                // A rank that was cut off may yet begin to rescue it. A disk that refuses this will refuse that too.
+                if let Some(lost) = lost.filter(|lost| lost.number > saved.number) {
+                    let _ = disk.abandon(label_of_rescue(lost));
+                }
                 later.into_iter().try_for_each(|label| disk.abandon(label))
             })?;
         }
@@ -309,7 +338,7 @@ impl Saver {
 
     /// Has rank 0 remove what is not needed, and make the run's folder again if the disk has come back empty.
     fn start_tidying(&mut self, comm: &Communicator, failed: Option<Label>) {
-        let (run, ledger, hold) = (self.run(), self.ledger, self.hold.clone());
+        let (run, ledger, hold) = (self.run(), self.ledger.clone(), self.hold.clone());
         if comm.rank() > 0 {
             if comm.rank() == comm.size() - 1 && hold.get().is_none() {
                 self.queue_tidying(move || {
@@ -338,9 +367,11 @@ impl Saver {
         }));
     }
 
-    /// Waits until no rank has anything more to do on the disk, or a fault comes. If a commit is owed, `latest` is written
-    /// under the label beside it. All ranks call it, with the last commit confirmed.
-    fn settle(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>) -> Result {
+    /// Waits until no rank has anything more to do on the disk, or a fault comes. If a commit is owed or demanded, `latest` is
+    /// written under the label beside it. All ranks call it, with the last commit confirmed.
+    fn settle(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>, demand: Demand) -> Result {
+        // A write that fails is not tried again.
+        let mut wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
         let since = Instant::now();
         loop {
             let end_of_turn = Instant::now() + DISK_TURN;
@@ -353,7 +384,13 @@ impl Saver {
                 (Review { is_idle: false, .. }, _) => {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
                 }
-                (_, Some((label, image))) if self.take_on_if_owed(label) => {
+                (_, Some((label, image))) => {
+                    if let Some(number) = wanted.take() {
+                        self.ledger.is_owed |= self.ledger.saved.is_none_or(|saved| saved.number < number);
+                    }
+                    if !self.take_on_if_owed(label) {
+                        return Ok(());
+                    }
                     comm.barrier()?;
                     self.write_if_pending(label, image);
                 }
@@ -362,20 +399,39 @@ impl Saver {
         }
     }
 
-    /// Succeeds once the last commit that was due, or a later one, is on disk. See [`settle`](Self::settle).
-    pub fn wait(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>) -> Result {
-        self.settle(comm, latest)?;
+    /// Succeeds once the commit that is demanded, or a later one, is on disk. See [`settle`](Self::settle).
+    pub fn wait(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>, demand: Demand) -> Result {
+        self.settle(comm, latest, demand)?;
         if self.ledger.has_failed {
             fail!(Io, "cannot write a checkpoint to {}", self.disk.0.display());
         }
         Ok(())
     }
 
-    /// For the pass of `label`, which has succeeded here. Returns what this rank must do if the loop ends with it, and finalizing
-    /// then succeeds. The last rank to do that removes the run. All ranks call it.
-    pub fn end_pass(&mut self, comm: &Communicator, label: Label) -> Result<impl FnOnce() + Send + use<>> {
+    /// What this rank could write of `images`, should the job be about to end.
+    pub fn rescue(&self, rank: Rank, confirmed: u64, mut images: Vec<Image>) -> Rescue {
+        images.retain(|image| self.ledger.saved.is_none_or(|saved| saved.number < image.number()));
+        let holdings = Holdings { run: self.run(), build: self.ledger.build, rank, confirmed, images };
+        Rescue::new(holdings, self.patience)
+    }
+
+    /// Makes the next commit due. Its tidying removes what a rescue has written.
+    pub fn note_rescue(&mut self) {
+        self.last_start = None;
+    }
+
+    /// For the pass of `label`, which has succeeded here. Its last commit goes to disk, since the program may have stopped short.
+    ///
+    /// Returns what this rank must do if the loop ends with it, and finalizing then succeeds. The last rank to do that finishes
+    /// the run. All ranks call it.
+    pub fn end_pass(
+        &mut self,
+        comm: &Communicator,
+        label: Label,
+        image: Option<&Image>,
+    ) -> Result<impl FnOnce() + Send + use<>> {
         self.start_tidying(comm, None);
-        self.settle(comm, None)?;
+        self.settle(comm, image.map(|image| (label, image)), Demand::Latest)?;
         let (run, rank) = (self.run(), comm.rank());
         let error = run.disk.sign_in(label, rank).err();
         let first_absent = first_rank(comm, error.is_some())?;
@@ -386,10 +442,12 @@ impl Saver {
                     let reason = "it was asked to end, or its output may be lost";
                     (rank == 0).then(|| Error::Final(ErrorKind::Io, reason.into()))
                 }
-                None => run.disk.sign_out(label, rank).then(|| run.remove().err()).flatten(),
+                None => run.disk.sign_out(label, rank).then(|| run.finish().err()).flatten(),
             };
             if let Some(error) = error {
-                announce(format_args!("the job's checkpoints stay on disk: {error}"));
+                announce(format_args!(
+                    "the job's checkpoints stay on disk, as those of an unfinished job: {error}"
+                ));
             }
         })
     }

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from mpi4py import MPI
 
-__all__ = ["commit", "protect", "run_resilient", "wait"]
+__all__ = ["commit", "protect", "run_resilient", "sync", "wait"]
 
 T = TypeVar("T")
 
@@ -122,7 +122,15 @@ def commit() -> None:
 
 def wait() -> bool:
     """Waits until the last commit is confirmed. False if a write to disk has failed, which ends no job. All ranks call it."""
-    code = _library.MPIX_Checkpoint_wait()
+    return _is_written(_library.MPIX_Checkpoint_wait())
+
+
+def sync() -> bool:
+    """Like `wait`, but the last commit goes to disk whether it is due or not. False if it is not there. All ranks call it."""
+    return _is_written(_library.MPIX_Checkpoint_sync())
+
+
+def _is_written(code: int) -> bool:
     if MPI.Get_error_class(code) == MPI.ERR_IO:
         return False
     _check(code)

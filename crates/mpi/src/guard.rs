@@ -61,7 +61,8 @@ impl Entry {
                 self.name,
                 "MPI_Start" | "MPI_Startall" | "MPI_Win_wait" | "MPI_Win_test" | "MPI_Win_free"
             )
-            || matches!(self.name, "MPI_Comm_create_group" | "MPI_Comm_disconnect" | "MPIX_Checkpoint_wait")
+            || matches!(self.name, "MPI_Comm_create_group" | "MPI_Comm_disconnect")
+            || matches!(self.name, "MPIX_Checkpoint_wait" | "MPIX_Checkpoint_sync")
     }
 
     /// What the other members are in if this rank leaves the call early. `None` unless they make it together.

@@ -61,7 +61,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn shell(&self, script: &str) {
+    pub fn shell(&self, script: &str) {
         assert!(
             Command::new("sh").args(["-c", script]).current_dir(self.path("")).status().unwrap().success(),
             "{script}"
@@ -73,8 +73,20 @@ impl Site {
         let run = self.run("SHOAL_RESUME=on", model);
         assert_finished(&run);
         assert_eq!(run.value("from"), step, "{run}");
-        assert_eq!(self.path("saved").read_dir().unwrap().count(), 0, "{run}");
+        self.assert_has_only_a_finished_checkpoint();
     }
+
+    #[track_caller]
+    pub fn assert_has_only_a_finished_checkpoint(&self) {
+        self.shell(&has_only_a_finished_checkpoint("saved"));
+    }
+}
+
+/// A shell's test of the `directory`.
+fn has_only_a_finished_checkpoint(directory: &str) -> String {
+    let is_alone = |path| format!("[ $(ls -d '{directory}'/{path} | wc -l) = 1 ]");
+    let tests = ["*", "*/[0-9]*/", "finished-*/*/confirmed"].map(is_alone).join(" && ");
+    format!("{{ {tests} || ! find '{directory}'; }}")
 }
 
 /// The setting that loads frail_disk.c.
@@ -106,9 +118,9 @@ pub fn assert_recovered(run: &Run) {
 }
 
 #[test]
-fn what_the_first_release_stored_resumes_with_or_without_its_mark() {
-    for change in [":", "rm saved/*/*/confirmed"] {
-        let (site, stored) = (Site::new(), repository().join("tests/stored/version-1"));
+fn what_each_release_stored_resumes_and_the_firsts_also_without_its_mark() {
+    for (version, change) in [(1, ":"), (1, "rm saved/*/*/confirmed"), (2, ":")] {
+        let (site, stored) = (Site::new(), repository().join(format!("tests/stored/version-{version}")));
         site.shell(&format!("cp -r {} saved && {change}", stored.display()));
         let model = site.path("model");
         std::os::unix::fs::symlink(Program::build("tests/stored").path(), &model).unwrap();
@@ -143,11 +155,11 @@ fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
 }
 
 #[test]
-fn a_job_that_succeeds_under_slurm_leaves_no_checkpoint() {
+fn a_job_that_succeeds_under_slurm_finishes_its_run() {
     let site = Site::new();
     let job = site.job("SHOAL_CHECKPOINT_DIR=saved", &Program::test("rollback"), "plain");
     assert_finished(&job.run_under_slurm("salloc --quiet --ntasks=2 build/prefix/bin/shoal srun"));
-    assert_eq!(site.path("saved").read_dir().unwrap().count(), 0);
+    site.assert_has_only_a_finished_checkpoint();
 }
 
 #[test]
@@ -283,8 +295,8 @@ fn a_job_that_resumes_through_a_link_leaves_the_archive_whole() {
     assert_failed(&site.run("STOP=6", "plain"), "MPI_Abort");
     let links = [
         "mv saved archive && mkdir saved && ln -s $PWD/archive/run-* saved",
-        "cp -r archive/* saved && rm -r saved/*/*-* && ln -s $PWD/archive/*/*-* saved/run-*",
-        "cp -r archive/* saved",
+        "rm -r saved/* && cp -r archive/* saved && rm -r saved/*/*-* && ln -s $PWD/archive/*/*-* saved/run-*",
+        "rm -r saved/* && cp -r archive/* saved",
     ];
     for link in links {
         assert!(
@@ -318,7 +330,7 @@ fn spares_alone_go_on_from_the_disk() {
 
 /// The copy stands for a second job that was killed before it had removed the first's checkpoint.
 #[test]
-fn a_run_that_was_resumed_twice_leaves_no_checkpoint() {
+fn a_run_that_was_resumed_twice_leaves_one_checkpoint() {
     let site = Site::stopped("", "plain");
     let copy = |from, to| {
         assert!(
@@ -362,7 +374,7 @@ fn a_new_job_removes_what_dead_jobs_have_half_written() {
     let site = Site::stopped("", "plain");
     site.shell("rm saved/*/1-*/confirmed saved/*/1-*/rank-0");
     assert_finished(&site.run("", "plain"));
-    site.shell("! find saved | grep rank-");
+    site.shell("! find saved/run-* | grep rank-");
 }
 
 #[test]
@@ -382,7 +394,7 @@ fn the_checkpoint_stays_if_the_result_is_lost_behind_srun() {
         program.path().display()
     );
     site.shell(&format!(
-        "! {} salloc --quiet -n 2 {job} > /dev/full && ls saved/run-*/*/confirmed",
+        "! {} salloc --quiet -n 2 {job} > /dev/full && ls saved/*/*/confirmed",
         cluster.display()
     ));
 }
@@ -437,10 +449,9 @@ fn a_job_that_fails_after_finalizing_can_be_resumed() {
     {
         let site = Site::new();
         // The second has no checkpoint but the first's.
-        site.shell(&format!("! {failing} && ! SHOAL_RESUME=on {failing}"));
-        site.shell(&format!(
-            "SHOAL_RESUME=on {job} 2> errors && [ $(grep -cx resumed errors) = 2 ] && rmdir 'sa ved'"
-        ));
+        site.shell(&format!("! {failing} && ! SHOAL_RESUME=finished {failing}"));
+        site.shell(&format!("SHOAL_RESUME=finished {job} 2> errors && [ $(grep -cx resumed errors) = 2 ]"));
+        site.shell(&has_only_a_finished_checkpoint("sa ved"));
     }
 }
 
@@ -448,7 +459,8 @@ fn a_job_that_fails_after_finalizing_can_be_resumed() {
 fn a_job_that_finalizes_when_asked_to_end_can_be_resumed() {
     let (site, job) = (Site::new(), job_of_last_words(""));
     site.shell(&format!("exec env LAUNCHER=$$ {job}"));
-    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && rmdir 'sa ved'"));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors"));
+    site.shell(&has_only_a_finished_checkpoint("sa ved"));
 }
 
 #[test]
@@ -480,10 +492,10 @@ fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
 #[test]
 fn a_users_file_makes_no_failed_job_lose_its_checkpoint() {
     let (site, job) = (Site::new(), job_of_last_words(""));
-    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/run-* && touch note"));
-    site.shell(&format!("! SHOAL_RESUME=on ENDING=fail {job}"));
+    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/* && touch note"));
+    site.shell(&format!("! SHOAL_RESUME=finished ENDING=fail {job}"));
     site.shell(&format!(
-        "SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && {job} && ls */run-*/note"
+        "SHOAL_RESUME=finished {job} 2> errors && grep -x resumed errors && {job} && ls */*/note"
     ));
 }
 
@@ -502,15 +514,15 @@ fn a_commit_refuses_an_array_that_move_alloc_has_freed() {
 fn the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished() {
     let site = Site::new();
     let job = job_of_last_words("sh -c '$0 && $0 && sleep 1 && exit 3'");
-    site.shell(&format!(
-        "SHOAL_RESUME=on {job} 2> errors; [ $? = 3 ] && ! grep -x resumed errors && rmdir 'sa ved'"
-    ));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors; [ $? = 3 ] && ! grep -x resumed errors"));
+    site.shell(&has_only_a_finished_checkpoint("sa ved"));
 }
 
 #[test]
-fn a_slow_reader_gets_whole_lines_and_keeps_no_checkpoint_on_disk() {
+fn a_slow_reader_gets_whole_lines_and_the_run_is_finished() {
     let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
     let job = format!("{} run -n 2 -- {} long_result", shoal.display(), program.path().display());
     site.shell(&format!("SHOAL_CHECKPOINT_DIR=saved {job} | (sleep 25; cat) > printed"));
-    site.shell("[ $(grep -c '^at last, rank . of 2 passed' printed) = 2 ] && rmdir saved");
+    site.shell("[ $(grep -c '^at last, rank . of 2 passed' printed) = 2 ]");
+    site.assert_has_only_a_finished_checkpoint();
 }

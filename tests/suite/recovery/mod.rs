@@ -7,6 +7,7 @@ pub mod long {
     mod mishaps;
     mod resilient_loop;
     mod rollback;
+    mod saving;
     mod spare_identity;
     pub mod spares;
     mod streams;

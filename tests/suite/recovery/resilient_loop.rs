@@ -96,7 +96,8 @@ fn a_loss_beyond_the_copies_gives_the_disks_checkpoint_or_an_error() {
     let directory = tempfile::tempdir().unwrap();
     let run = finishes_from(on_disk(losing(&[2, 6], 35), &directory), 10);
     assert!(run.stderr.contains("checkpoint 3 is not whole in memory, so checkpoint 1 is read"), "{run}");
-    assert_eq!(entries(directory.path()), [""; 0].map(PathBuf::from));
+    let left = entries(directory.path());
+    assert!(left.len() == 1 && left[0].to_str().unwrap().contains("/finished-"), "{left:?}");
 }
 
 #[test]

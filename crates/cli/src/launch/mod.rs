@@ -34,7 +34,6 @@ mod program;
 mod proxies;
 mod proxy;
 mod rank_table;
-mod relics;
 mod signals;
 mod site;
 mod step;

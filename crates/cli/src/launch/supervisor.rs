@@ -27,7 +27,6 @@ use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
 use super::noticeboard::Noticeboard;
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
-use super::relics::Relic;
 use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
 use super::{Job, signals};
 
@@ -113,7 +112,6 @@ pub struct Supervisor<'job> {
     /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
-    relics: Vec<Relic>,
     /// The signals that have ended something which a rank had left behind. A script may do that to a helper on purpose.
     fatal_signals: BTreeSet<i32>,
     /// The signals to the job that a rank cannot answer for, since it had ended.
@@ -177,7 +175,6 @@ impl<'job> Supervisor<'job> {
             pace: None,
             loss: None,
             has_lost_reader: false,
-            relics: Vec::new(),
             fatal_signals: BTreeSet::new(),
             late_signals: BTreeSet::new(),
             signals: BTreeSet::new(),
@@ -376,7 +373,6 @@ impl<'job> Supervisor<'job> {
                 0 => self.loss.unwrap_or(0),
                 status => status,
             };
-        self.relics.drain(..).for_each(|relic| relic.settle(status, self.loss.is_some()));
         self.flush(events, inbox);
         self.tree.part();
         status
@@ -525,7 +521,6 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
-            Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::Started => {}
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)

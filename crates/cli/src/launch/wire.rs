@@ -11,7 +11,6 @@ use shoal_plan::{Node, Rank};
 
 use super::Program;
 use super::ledger::Process;
-use super::relics::Relic;
 
 /// Keys and values of the PMI store.
 pub type Pairs = Vec<(String, String)>;
@@ -129,7 +128,6 @@ pub enum Statement {
     Recovered(Vec<Range<Process>>),
     /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
     FailedFinalize,
-    Bequeathed(Relic),
     /// Its start-up is over.
     Started,
     Aborted {

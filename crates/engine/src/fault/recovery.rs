@@ -529,11 +529,7 @@ fn successor(
     nodes: &shoal_plan::RankMap,
 ) -> Result<Group, (ErrorKind, String)> {
     if let Some(spares) = spares.filter(|spares| spares.len() < missing.len()) {
-        let reason = format!(
-            "{} ranks are missing and {} spares are left; shrink instead",
-            missing.len(),
-            spares.len()
-        );
+        let reason = format!("{} ranks are missing and {} spares are left", missing.len(), spares.len());
         return Err((ErrorKind::TooFewSpares, reason));
     }
     // The survivors between two missing ranks, and then any spare for the second of those.

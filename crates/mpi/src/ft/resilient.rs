@@ -263,9 +263,17 @@ fn check_at_rest(checkpoints: &Checkpoints) -> Result {
     baseline.bookmarks.note_commit(checkpoints.latest_number() + 1).map_err(|cause| Error::new(ERR_IO, cause))
 }
 
-/// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
 pub fn checkpoint_wait() -> Result {
-    in_pass(|checkpoints, _| match checkpoints.wait() {
+    wait_by(Checkpoints::wait)
+}
+
+pub fn checkpoint_sync() -> Result {
+    wait_by(Checkpoints::sync)
+}
+
+/// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
+fn wait_by(wait: fn(&mut Checkpoints<'static>) -> shoal_checkpoint::Result) -> Result {
+    in_pass(|checkpoints, _| match wait(checkpoints) {
         Err(error @ shoal_checkpoint::Error::Final(ErrorKind::Io, _)) => {
             Err(Error::from(error).never_fatal())
         }

@@ -1,13 +1,8 @@
 //! A launcher's end of the protocol.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
-use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
-
-use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 
 use super::Loss;
 use super::line::Line;
@@ -50,8 +45,6 @@ pub enum Action {
     Ending(u8),
     /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
     Flush,
-    /// [`StatusChannel::bequeath`](super::StatusChannel::bequeath). Send [`Server::receipt`].
-    Bequeath(PathBuf, String),
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -93,7 +86,7 @@ impl Server {
         format!("cmd=appnum appnum={number}\n")
     }
 
-    /// The reply to [`Action::Flush`] and [`Action::Bequeath`].
+    /// The reply to [`Action::Flush`].
     pub fn receipt(is_whole: bool) -> &'static str {
         if is_whole { "cmd=flush_ack rc=0\n" } else { "cmd=flush_ack rc=-1\n" }
     }
@@ -123,10 +116,6 @@ impl Server {
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "flush" => return Some(Action::Flush),
-            "bequeath" => {
-                let path = OsString::from_vec(BASE64.decode(request.field("path")?).ok()?).into();
-                return Some(Action::Bequeath(path, request.field("name")?.into()));
-            }
             "withdraw" => return Some(Action::Withdraw),
             "calling" => return Some(Action::Calling),
             "starting" => return Some(Action::Starting),

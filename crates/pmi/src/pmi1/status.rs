@@ -3,14 +3,12 @@
 //! Under `shoal run` they share the socket of PMI, and go on after its `finalize`. Under Slurm they have one of their own.
 
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::path::Path;
 use std::{env, io};
 
-use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 use rustix::fs::fstat;
 
 use super::Client;
-use crate::limits::{LISTED_BYTES, REQUEST_RUNS};
+use crate::limits::REQUEST_RUNS;
 
 /// One thing that a rank can tell. Processes are given by their numbers in the job, in ascending order.
 #[derive(Clone, Copy, Debug)]
@@ -107,16 +105,6 @@ impl StatusChannel {
     /// and has not asked the job to end.
     pub fn await_output(&mut self) -> bool {
         self.0.await_receipt("flush").is_ok()
-    }
-
-    /// Returns whether the launcher undertakes to remove this folder if the job succeeds, and otherwise to give it its name back.
-    pub fn bequeath(&mut self, folder: &Path, former_name: &str) -> bool {
-        let Ok(path) = std::path::absolute(folder) else { return false };
-        let request = format!(
-            "bequeath name={former_name} path={}",
-            BASE64.encode(path.as_os_str().as_encoded_bytes())
-        );
-        request.len() <= LISTED_BYTES && self.0.await_receipt(&request).is_ok()
     }
 
     fn list(&mut self, command: &str, processes: &[usize]) {

@@ -328,9 +328,9 @@ pub const SETTINGS: &[Setting] = &[
     },
     Setting {
         name: "SHOAL_RESUME",
-        takes: "on, off or own",
+        takes: "on, off, own or finished",
         default: "off",
-        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`.",
+        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`. `finished` is like `on`, but also goes on from the last checkpoint of a job that finished.",
         apply: |settings, text| Resume::parse(text).map(|resume| settings.resume = resume),
     },
     Setting {
@@ -448,14 +448,19 @@ pub enum Resume {
     Off,
     /// From that of an earlier start of the same batch job.
     Own,
-    /// From any.
+    /// From that of any job that has not finished.
     On,
+    /// From that too, or else from the last of a job that has finished.
+    Finished,
 }
 
 impl Resume {
     fn parse(text: &str) -> Option<Self> {
-        let own = (text == "own").then_some(Self::Own);
-        own.or_else(|| switch(text).map(|on| if on { Self::On } else { Self::Off }))
+        match &*text.to_ascii_lowercase() {
+            "own" => Some(Self::Own),
+            "finished" => Some(Self::Finished),
+            _ => switch(text).map(|on| if on { Self::On } else { Self::Off }),
+        }
     }
 }
 

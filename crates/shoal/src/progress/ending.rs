@@ -131,12 +131,6 @@ pub fn await_output() -> bool {
     channel.is_none_or(|channel| channel.lock().is_ok_and(|mut channel| channel.await_output()))
 }
 
-/// Returns whether a launcher of Shoal's has taken over this folder, which it removes if the job succeeds.
-pub fn bequeath(folder: &std::path::Path, former_name: &str) -> bool {
-    let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref()?.lock().ok());
-    channel.is_some_and(|mut channel| channel.bequeath(folder, former_name))
-}
-
 /// Returns whether a launcher of Shoal's has been told.
 fn tell(status: Status) -> bool {
     let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref()?.try_lock().ok());

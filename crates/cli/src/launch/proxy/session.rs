@@ -14,7 +14,6 @@ use shoal_pmi::pmi1::{Action, Loss, Server};
 use super::retries::Retries;
 use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
-use crate::launch::relics::Relic;
 use crate::launch::wire::{Ending, Statement};
 
 pub struct Session {
@@ -166,13 +165,6 @@ impl Session {
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
                 Action::Flush => requests.push(Request::Flush),
-                Action::Bequeath(path, former_name) => {
-                    // A rank in a container may have other paths.
-                    let is_seen = path.exists();
-                    self.give_receipt(is_seen);
-                    let relic = Relic { path: path.into(), former_name, is_wrapped: self.wrapped.is_some() };
-                    requests.extend(is_seen.then_some(Request::Note(Statement::Bequeathed(relic))));
-                }
                 Action::Calling => self.has_later_program |= self.has_wrapped_ended(),
                 Action::Starting => requests.push(Request::Barrier),
                 Action::Joined(process) => {

@@ -35,7 +35,6 @@ use super::clock::Clock;
 use super::console::{self, say};
 use super::ledger::Objection;
 use super::limits::{READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
-use super::relics::Relic;
 use super::signals;
 use super::supervisor::TIMED_OUT;
 use super::wire::{Ending, Statement};
@@ -83,7 +82,6 @@ struct Step {
     verdict: Option<u8>,
     /// The status that stands in for 0, since output has been lost or may have been.
     loss: Option<u8>,
-    relics: Vec<Relic>,
 }
 
 /// Runs `srun`, whose command is to start `shoal --shoal-task` for each rank, and returns the job's exit status.
@@ -127,7 +125,6 @@ pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
                 );
             }
             let (status, (sender, flushed)) = (step.status(outcome), mpsc::channel());
-            step.relics.into_iter().for_each(|relic| relic.settle(status, step.loss.is_some()));
             console::flush(sender, ());
             let _ = flushed.recv_timeout(if is_flushed { READER_TIMEOUT } else { TICK });
             return Ok(status);
@@ -180,7 +177,6 @@ impl Step {
             curfew: None,
             verdict: None,
             loss: None,
-            relics: Vec::new(),
         }
     }
 
@@ -210,7 +206,6 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
-            Record::Said(Statement::Bequeathed(relic)) => self.relics.push(relic),
             Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
