@@ -41,9 +41,6 @@ if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ "$SHOAL_RESUME" = on ] || export SHOAL_RESUME=own
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run
 fi
-if [ "$SHOAL_JOIN" = on ] && [ -d "$SHOAL_JOIN_DIR" ]; then
-    touch "$SHOAL_JOIN_DIR/job-$SLURM_JOB_ID" || exit
-fi
 mkdir -p "$SHOAL_CHECKPOINT_DIR" || exit
 trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT
 

@@ -3,13 +3,16 @@
 # usage: requeue.sh BATCH_SCRIPT PROGRAM
 set -eu
 script=$PWD/$1
+shoal=$PWD/build/prefix/bin/shoal
 mkdir /run/requeue
 cd /run/requeue
 export SHOAL_JOIN_DIR="$PWD/join" SHOAL_CHECKPOINT_DIR="$PWD/saved" SHOAL_CHECKPOINT_INTERVAL=1s
 job=$(sbatch --parsable --output=log-main --nodelist=n0,n1 --nodes=2 --ntasks-per-node=1 "$script" "$2")
 until [ -s series ]; do sleep 0.1; done
+# The nodes join by a script of the user's own.
+printf '#!/bin/sh\nexec %s srun "$@"\n' "$shoal" > join.sbatch
 for node in n2 n3; do
-    SHOAL_JOIN=on sbatch --quiet --output=log-spares --nodelist=$node --nodes=1 --ntasks-per-node=1 "$script" "$2"
+    SHOAL_JOIN=on sbatch --quiet --output=log-spares --nodelist=$node --nodes=1 --ntasks-per-node=1 join.sbatch "$2"
 done
 until [ -e join/node-2 ] && [ -e join/node-3 ]; do sleep 0.1; done
 kill -9 "$(cat pid-1)"

@@ -29,6 +29,10 @@ const HOST_LISTS: [(&str, usize); 2] = [("LSB_MCPU_HOSTS", 2), ("LSB_HOSTS", 1)]
 const TASK_COUNTS: [&str; 5] =
     ["SLURM_NTASKS", "SLURM_TASKS_PER_NODE", "PBS_NP", "LSB_DJOB_NUMPROC", "NSLOTS"];
 
+/// Variables that name a batch job, or count how often it has been queued again.
+const JOB_IDS: [&str; 6] =
+    ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "PBS_JOBID", "LSB_JOBID", "OAR_JOB_ID", "COBALT_JOBID"];
+
 /// Slurm numbers its own steps, such as `salloc`'s shell, from here on.
 const SLURM_SPECIAL_STEPS: usize = 0xffff_fff0;
 
@@ -46,14 +50,7 @@ impl SeveralNodes {
         }
         let counted = NODE_COUNTS.into_iter().find(|&variable| number(variable) > Some(1));
         let filed = || HOST_FILES.into_iter().find(|&variable| differ(hosts_in_file(variable)));
-        let listed = || {
-            let hosts =
-                |variable, words| text(variable).split_whitespace().step_by(words).map(Into::into).collect();
-            HOST_LISTS
-                .into_iter()
-                .find(|&(variable, words)| differ(hosts(variable, words)))
-                .map(|list| list.0)
-        };
+        let listed = || HOST_LISTS.into_iter().find(|&list| differ(hosts_in_list(list))).map(|list| list.0);
         let ranged = || ["SLURM_JOB_NODELIST", "SLURM_NODELIST"].into_iter().find(|it| is_range(&text(it)));
         counted.or_else(filed).or_else(listed).or_else(ranged).map(|variable| Self { variable })
     }
@@ -75,6 +72,22 @@ pub fn is_users_step() -> bool {
     number("SLURM_STEP_ID").is_some_and(|step| step < SLURM_SPECIAL_STEPS)
 }
 
+/// What names the batch job that holds a launch on so many `machines`.
+///
+/// An allocation with fewer nodes holds only a part of it. The rest is in other batch jobs, as in an array, which have other names.
+pub fn batch_job_of(machines: usize) -> Option<Vec<String>> {
+    let ids = JOB_IDS.map(text);
+    let is_part = number("SLURM_HET_SIZE").is_some() || nodes().is_some_and(|nodes| nodes < machines);
+    (!is_part && ids.iter().any(|id| !id.is_empty())).then(|| ids.into())
+}
+
+/// How many nodes the allocation has, if it says.
+fn nodes() -> Option<usize> {
+    let hosts = HOST_FILES.map(hosts_in_file).into_iter().chain(HOST_LISTS.map(hosts_in_list));
+    let mut counts = hosts.map(|hosts| BTreeSet::from_iter(hosts).len());
+    NODE_COUNTS.into_iter().find_map(number).or_else(|| counts.find(|&count| count > 0))
+}
+
 /// How many tasks the allocation is for, if there is one.
 pub fn tasks() -> Option<usize> {
     let counted = TASK_COUNTS.into_iter().find_map(number);
@@ -85,6 +98,10 @@ fn hosts_in_file(variable: &str) -> Vec<String> {
     let lines = fs::read_to_string(text(variable)).unwrap_or_default();
     let hosts = lines.lines().filter_map(|line| line.trim().split([' ', '\t', ':', '#']).next());
     hosts.filter(|host| !host.is_empty()).map(Into::into).collect()
+}
+
+fn hosts_in_list((variable, words): (&str, usize)) -> Vec<String> {
+    text(variable).split_whitespace().step_by(words).map(Into::into).collect()
 }
 
 fn differ(hosts: Vec<String>) -> bool {

@@ -21,7 +21,8 @@ As mpiexec or mpirun, it also takes these, with one dash or two:
   -n, -np, -c RANKS     The ranks of the program that follows [default: the batch job's tasks, or 1]
   -ppn, -npernode RANKS Put so many ranks on each emulated node; so does -map-by ppr:RANKS:node
   -wdir DIRECTORY       Start the program there
-  -env NAME VALUE       Set a variable for the program, as does -x NAME=VALUE; -genv sets it for all programs
+  -env NAME VALUE       Set a variable for the program; -genv sets it for all programs
+  -x NAME=VALUE         As -genv before the first program, and as -env before a later one
   -host HOST[:RANKS]    Only this machine can be named; see --machines for several
   : PROGRAM ...         Another program, with its own -n, -wdir, -env and -x, whose ranks come next
 These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -envall, -genvall, -rank-by slot.
@@ -162,7 +163,12 @@ impl Translation {
             "env" => program.environment.push(variable(value()?, value)?),
             "genv" => self.environment.push(variable(value()?, value)?),
             "x" => match value()? {
-                word if word.as_bytes().contains(&b'=') => program.environment.push(variable(word, value)?),
+                // Open MPI, whose flag this is, gives the first program's to all.
+                word if word.as_bytes().contains(&b'=') => {
+                    let is_first = self.programs.is_empty();
+                    let scope = if is_first { &mut self.environment } else { &mut program.environment };
+                    scope.push(variable(word, value)?);
+                }
                 // A bare name or pattern asks to pass variables on, as all are anyway.
                 name if env::var_os(&name).is_some() || name.as_bytes().ends_with(b"*") => {}
                 name => {

@@ -191,6 +191,12 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     )?;
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
+    if let Some(program) = programs.iter().find(|program| program.needs_open_mpi()) {
+        warn(format!(
+            "{} is not using Shoal but Open MPI, so each of its ranks will run as a job of one; build it with Shoal's mpicc or mpifort",
+            program.words[0].display()
+        ));
+    }
     let mut environment = outputs.environment()?;
     let respawns = if joining.respawn { settings.vacancies } else { 0 };
     environment.extend(joining::environment(&settings, respawns));

@@ -1,13 +1,20 @@
 //! What each rank runs.
 
+use std::env;
 use std::ffi::OsString;
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use object::elf::{DT_NEEDED, FileHeader64};
+use object::read::elf::{Dyn, FileHeader};
+use object::{NativeEndian, ReadCache};
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+
+/// Those for C and Fortran, since Open MPI 3.
+const OPEN_MPI_LIBRARIES: [&str; 2] = ["libmpi.so.40", "libmpi_mpifh.so"];
 
 /// One of a job's programs. Most jobs have one, but a model may be launched together with its I/O servers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,10 +44,35 @@ impl Program {
         fs::metadata(directory.join(".")).map(drop).with_context(|| format!("-wdir {}", directory.display()))
     }
 
+    /// Whether the executable was built with Open MPI. That speaks no PMI-1, so each of its ranks would run alone.
+    pub fn needs_open_mpi(&self) -> bool {
+        let (name, directory) = (&self.words[0], self.directory.clone().unwrap_or_default());
+        let path =
+            env::var_os("PATH").filter(|_| !name.as_encoded_bytes().contains(&b'/')).unwrap_or_default();
+        let file =
+            env::split_paths(&path).map(|folder| directory.join(folder).join(name)).find(|it| it.is_file());
+        let libraries = file.and_then(|file| needed_libraries(&file)).unwrap_or_default();
+        libraries.iter().any(|name| OPEN_MPI_LIBRARIES.iter().any(|it| name.starts_with(it)))
+    }
+
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.words[0]);
+        if let Some(directory) = &self.directory {
+            // Programs build paths from `PWD`, and only a shell would bring that up to date.
+            command.current_dir(directory).envs(fs::canonicalize(directory).map(|path| ("PWD", path)));
+        }
         command.args(&self.words[1..]).envs(self.environment.iter().cloned());
-        self.directory.iter().for_each(|directory| _ = command.current_dir(directory));
         command
     }
+}
+
+/// The libraries that an executable is linked with. `None` for a script.
+fn needed_libraries(path: &Path) -> Option<Vec<String>> {
+    let file = ReadCache::new(File::open(path).ok()?);
+    let sections = FileHeader64::<NativeEndian>::parse(&file).ok()?.sections(NativeEndian, &file).ok()?;
+    let (entries, strings) = sections.dynamic(NativeEndian, &file).ok()??;
+    let strings = sections.strings(NativeEndian, &file, strings).ok()?;
+    let needed = entries.iter().filter(|entry| entry.tag32(NativeEndian) == Some(DT_NEEDED));
+    let names = needed.map(|entry| strings.get(entry.val32(NativeEndian)?).ok());
+    names.map(|name| Some(String::from_utf8_lossy(name?).into())).collect()
 }

@@ -98,6 +98,7 @@ pub struct Supervisor<'job> {
     is_order_obeyed: bool,
     /// The spares that have ignored a request to end, and when.
     heedless_spares: BTreeMap<Rank, Instant>,
+    has_met_other_library: bool,
     /// Whether such a signal may have ended a rank here, or has found none left. Ranks may also outlive one, and crash later.
     is_ending_on_request: bool,
     /// When to say that ranks have outlived that signal.
@@ -171,6 +172,7 @@ impl<'job> Supervisor<'job> {
             last_order_to_end: None,
             is_order_obeyed: false,
             heedless_spares: BTreeMap::new(),
+            has_met_other_library: false,
             is_ending_on_request: false,
             reminder: None,
             time_limit: job.time_limit,
@@ -505,6 +507,13 @@ impl<'job> Supervisor<'job> {
             }
             Report::Said(rank, statement) => self.handle_statement(rank, statement),
             Report::Warning(text) => say(text),
+            Report::OtherLibrary => {
+                if !std::mem::replace(&mut self.has_met_other_library, true) {
+                    say(
+                        "this program is not using Shoal but another MPI library, so Shoal's promises and options do not apply; build it with Shoal's mpicc or mpifort",
+                    );
+                }
+            }
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
                 self.loss = Some(1);

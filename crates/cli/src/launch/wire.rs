@@ -93,6 +93,8 @@ pub enum Report {
     Ended(Rank, Ending),
     Said(Rank, Statement),
     Restarted(Rank),
+    /// One of its ranks is starting up with another MPI library.
+    OtherLibrary,
     /// A line for the user.
     Warning(String),
     /// The job cannot go on, for this reason and with this exit status.

@@ -31,6 +31,8 @@ struct Job {
     rendezvous: SocketAddr,
     folder: PathBuf,
     launcher: PathBuf,
+    /// What a scheduler tells the machines that start from now on.
+    batch_job: &'static [(&'static str, &'static str)],
     _reservation: OwnedFd,
 }
 
@@ -41,7 +43,7 @@ impl Job {
         let (rendezvous, _reservation) = reserve_port(ip);
         let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR")).join(format!("machines-{ip}"));
         fs::create_dir_all(&folder).unwrap();
-        let job = Self { machines, rendezvous, folder, launcher: SHOAL.into(), _reservation };
+        let job = Self { machines, rendezvous, folder, launcher: SHOAL.into(), batch_job: &[], _reservation };
         job.write_secret(0o600);
         job
     }
@@ -71,7 +73,7 @@ impl Job {
         command
             .args(usual.get_args())
             .envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        Launcher::start(command.current_dir(folder).env("GATE", "gate"))
+        Launcher::start(command.current_dir(folder).env("GATE", "gate").envs(self.batch_job.iter().copied()))
     }
 
     /// Machines now start from a new file, which is the launcher as this script of `sed` leaves it.
@@ -319,6 +321,63 @@ fn machines_with_different_names_for_the_job_never_join() {
     eventually("machine 0 listens", || TcpStream::connect(job.rendezvous).is_ok());
     job.start(1, "--job flood --rendezvous-deadline 1s", JOIN).finish().assert_one_line(2, "another job");
     assert_eq!(node_names(&together(vec![first, job.start(1, "--job ebb", JOIN)])), named([0, 1]));
+}
+
+#[test]
+fn machines_of_two_batch_jobs_never_join_under_one_name() {
+    let pairs: [[&[_]; 2]; 4] = [
+        [&[("SLURM_JOB_ID", "7")], &[("SLURM_JOB_ID", "8")]],
+        [&[("SLURM_JOB_ID", "7")], &[("SLURM_JOB_ID", "7"), ("SLURM_RESTART_COUNT", "1")]],
+        [
+            &[("PBS_JOBID", "7.head"), ("PBS_NUM_NODES", "2")],
+            &[("PBS_JOBID", "8.head"), ("PBS_NUM_NODES", "2")],
+        ],
+        [&[("LSB_JOBID", "7")], &[("LSB_JOBID", "8")]],
+    ];
+    for [own, other] in pairs {
+        let mut job = Job::new(2);
+        job.batch_job = own;
+        let first = job.start(0, "", JOIN);
+        eventually("machine 0 listens", || TcpStream::connect(job.rendezvous).is_ok());
+        job.batch_job = other;
+        job.start(1, "--rendezvous-deadline 1s", JOIN).finish().assert_one_line(2, "another job");
+        job.batch_job = own;
+        assert_eq!(node_names(&together(vec![first, job.start(1, "", JOIN)])), named([0, 1]));
+    }
+}
+
+#[test]
+fn a_name_serves_once_in_each_batch_job_and_then_only_for_machines_that_know_theirs() {
+    let mut job = Job::new(2);
+    job.batch_job = &[("SLURM_JOB_ID", "7")];
+    assert_eq!(together([0, 1].map(|machine| job.start_in(".", machine, "", JOIN)).into()).status, 0);
+    job.start_in(".", 0, "", JOIN).finish().assert_one_line(2, "with --job tide before");
+    job.batch_job = &[("SLURM_JOB_ID", "8")];
+    let first = job.start_in(".", 0, "", JOIN);
+    eventually("machine 0 listens", || TcpStream::connect(job.rendezvous).is_ok());
+    job.batch_job = &[];
+    job.start(1, "--rendezvous-deadline 1s", JOIN).finish().assert_one_line(2, "another job");
+    job.batch_job = &[("SLURM_JOB_ID", "8")];
+    assert_eq!(together(vec![first, job.start_in(".", 1, "", JOIN)]).status, 0);
+}
+
+#[test]
+fn a_launch_may_span_small_batch_jobs_and_machines_that_know_of_none() {
+    let pairs: [[&[_]; 2]; 2] = [
+        [
+            &[("SLURM_JOB_ID", "7"), ("SLURM_JOB_NUM_NODES", "1")],
+            &[("SLURM_JOB_ID", "8"), ("SLURM_JOB_NUM_NODES", "1")],
+        ],
+        [&[("PBS_JOBID", "7.head"), ("PBS_NUM_NODES", "2")], &[]],
+    ];
+    for pair in pairs {
+        let mut job = Job::new(2);
+        let launchers = [0, 1].map(|machine| {
+            job.batch_job = pair[machine];
+            job.start(machine, "", JOIN)
+        });
+        assert_eq!(node_names(&together(launchers.into())), named([0, 1]));
+    }
 }
 
 #[test]

@@ -112,9 +112,49 @@ fn programs_between_colons_get_their_own_ranks_and_variables() {
 
 #[test]
 fn a_variable_given_on_one_side_of_a_colon_stays_there() {
-    let words = "-x A=a -env B=b -wdir /usr SCRIPT : -x C=c -genv=D d SCRIPT : -wdir / -genv E=e SCRIPT";
+    let words = "-env A=a -env B=b -wdir /usr SCRIPT : -x C=c -genv=D d SCRIPT : -wdir / -genv E=e SCRIPT";
     let outcome = run(mpiexec(words, "echo $PMI_RANK $A$B$C$D$E $PWD").current_dir("/etc"));
     assert_eq!(outcome.sorted_lines(), ["0 abde /usr", "1 cde /etc", "2 de /"]);
+}
+
+#[test]
+fn a_variable_exported_before_the_first_program_reaches_all_that_have_none_of_their_own() {
+    let words = "-x A=a -x B=b SCRIPT : -x A=own SCRIPT : SCRIPT";
+    assert_eq!(
+        run(&mut mpiexec(words, "echo $PMI_RANK $A $B")).sorted_lines(),
+        ["0 a b", "1 own b", "2 a b"]
+    );
+}
+
+/// A shell would mend the variable by itself.
+#[test]
+fn pwd_names_each_programs_directory() {
+    let mut command = mpiexec("-wdir ../usr printenv PWD : -wdir /dev/ printenv PWD : printenv PWD", "");
+    assert_eq!(run(command.current_dir("/etc").env("PWD", "/etc")).sorted_lines(), ["/dev", "/etc", "/usr"]);
+}
+
+#[test]
+fn a_program_that_starts_up_with_another_library_runs_and_draws_one_warning() {
+    let start_up = |key: &str| {
+        let requests = format!("init 'put key={key} value=1' barrier_in barrier_in finalize");
+        let script = format!("for it in {requests}; do echo cmd=$it >&$PMI_FD; read -u $PMI_FD; done");
+        run(Command::new(SHOAL).args(["run", "--layout", "2x2", "bash", "-c", &script]))
+    };
+    start_up("-allgather-shm-1-0").assert_one_line(0, "not using Shoal");
+    let own = start_up("shoal-secret");
+    assert_eq!((own.status, &*own.errors), (0, ""));
+}
+
+#[test]
+fn a_program_that_needs_open_mpis_library_runs_and_draws_one_warning() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = "echo 'int main(void) { return 0; }' > main.c && cc -shared main.c -o libmpi.so.40 &&
+                  cc main.c -Wl,--no-as-needed,-rpath,$PWD -L. -l:libmpi.so.40 -o model";
+    assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success());
+    let warning = "model is not using Shoal but Open MPI";
+    run(&mut mpiexec(&format!("-n 2 -wdir {} ./model", folder.path().display()), ""))
+        .assert_one_line(0, warning);
+    run(mpiexec("-n 2 model", "").env("PATH", folder.path())).assert_one_line(0, warning);
 }
 
 #[test]

@@ -68,6 +68,7 @@ pub struct Server {
     size: usize,
     store: BTreeMap<String, String>,
     news: Vec<(String, String)>,
+    serves_other_library: bool,
 }
 
 impl Server {
@@ -80,7 +81,7 @@ impl Server {
 
     /// A server for a job of `size` ranks, whose store has a name of one word.
     pub fn new(name: String, size: usize) -> Self {
-        Self { name, size, store: BTreeMap::new(), news: Vec::new() }
+        Self { name, size, store: BTreeMap::new(), news: Vec::new(), serves_other_library: false }
     }
 
     /// The reply to [`Action::Init`] that turns a rank away.
@@ -109,6 +110,11 @@ impl Server {
     /// The pairs put here since the last call.
     pub fn news(&mut self) -> Vec<(String, String)> {
         std::mem::take(&mut self.news)
+    }
+
+    /// Whether a rank has put a key that is not Shoal's. In every release, those begin with `shoal-`.
+    pub fn serves_other_library(&self) -> bool {
+        self.serves_other_library
     }
 
     /// Stores pairs that were put elsewhere.
@@ -196,6 +202,7 @@ impl Server {
         if key.len() > KEY_BYTES || value.len() > VALUE_BYTES {
             return "put_result rc=-1 msg=the_key_or_value_is_too_long";
         }
+        self.serves_other_library |= !key.starts_with("shoal-");
         self.store.insert(key.into(), value.into());
         self.news.push((key.into(), value.into()));
         "put_result rc=0"

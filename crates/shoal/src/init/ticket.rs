@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `ticket` | Rank 0, in start-up | The terms, and then all that the launcher's store gave the job's first processes |
 //! | `node-N` | Each newcomer | Its address, since the job may outlive all the nodes that it began with |
+//! | `job-ID` | A newcomer in another Slurm job | Nothing. A job that is queued again removes the ticket, and then cancels those that are listed |
 //!
 //! The files only lead to the job. Its vote decides who a newcomer is, so stale ones do no harm.
 
@@ -46,6 +47,7 @@ pub struct Ticket {
     folder: PathBuf,
     secret: [u8; SECRET_BYTES],
     launch: Option<u64>,
+    batch_job: Option<String>,
     spares: usize,
     vacancies: usize,
     /// The machine's parameters, as the launcher's store has them.
@@ -55,6 +57,10 @@ pub struct Ticket {
     records: Vec<Record>,
 }
 
+fn batch_job() -> Option<String> {
+    env::var("SLURM_JOB_ID").ok()
+}
+
 impl Ticket {
     /// Writes the ticket, if the job is open to newcomers.
     pub fn issue(pmi: &mut dyn Bootstrap, settings: &Settings, machine: String) -> Result<(), StartupError> {
@@ -62,8 +68,17 @@ impl Ticket {
         let (secret, records) = (*records::get_secret(pmi)?.0.expose(), records::collect(pmi)?);
         let Settings { spares, vacancies, .. } = *settings;
         let (launch, first_input) = (launch_name(pmi), Input::own());
-        let ticket =
-            Self { folder: folder.clone(), secret, launch, spares, vacancies, machine, first_input, records };
+        let ticket = Self {
+            folder: folder.clone(),
+            secret,
+            launch,
+            batch_job: batch_job(),
+            spares,
+            vacancies,
+            machine,
+            first_input,
+            records,
+        };
         let write = || {
             make_private(folder)?;
             // All ranks are in this start-up, so an earlier program of their script has ended.
@@ -90,7 +105,15 @@ impl Ticket {
     /// Reads the ticket, and holds this process's terms against the job's.
     pub fn read(settings: &Settings) -> Result<Self, StartupError> {
         let folder = settings.join_directory.clone().ok_or(CannotJoin("SHOAL_JOIN_DIR is not set".into()))?;
-        Self::load(&folder, terms::for_newcomers(settings))
+        let load = || Self::load(&folder, terms::for_newcomers(settings));
+        let ticket = load()?;
+        let Some(own) = batch_job().filter(|own| ticket.batch_job.as_ref() != Some(own)) else {
+            return Ok(ticket);
+        };
+        let listing = folder.join(format!("job-{own}"));
+        File::create(&listing).map_err(|cause| CannotJoin(format!("{}: {cause}", listing.display())))?;
+        // If the ticket is still there, whoever removes it will find the listing.
+        load()
     }
 
     /// Fails if this process would be respawned after a crash, and could not then find the job. All call it, once the ticket is issued.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Engine, Outcome};
+use shoal_engine::{Engine, Outcome, SendMode};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::{Damage, Hardware};
 use shoal_sim::faults::{self, Tally};
@@ -95,6 +95,48 @@ fn damage_is_an_error_in_time_though_its_sender_pauses() {
 #[should_panic(expected = "after it was due")]
 fn an_error_is_in_time_though_a_relay_comes_and_goes() {
     all_pass(5_500_930_068_489, 1);
+}
+
+/// A known issue: see journal/bugs/detour-behind-a-pause.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the pause put off the detour")]
+fn data_takes_a_detour_in_time_though_its_sender_pauses() {
+    assert!(detour_is_in_time(Duration::ZERO), "it is late even with no pause");
+    assert!(detour_is_in_time(Duration::from_secs(7)), "the pause put off the detour");
+}
+
+/// Node 0 pauses just after rank 0 has sent on a link that has stopped. Jitter in earlier connects has made that link look full.
+fn detour_is_in_time(pause: Duration) -> bool {
+    let (second, has_arrived) = (Duration::from_secs(1), Cell::new(false));
+    let struck_at = 40 * second;
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let send =
+            async |to| caller.finish(caller.send(world, to, 0, vec![1; 3000], SendMode::Standard)).await;
+        if caller.me() < 4 {
+            for to in 5..8 {
+                send(to).await.unwrap();
+            }
+        }
+        caller.compute(struck_at - caller.now()).await;
+        match caller.me() {
+            0 => drop(send(4).await),
+            4 => has_arrived.set(caller.finish(caller.receive(world, Some(0), Some(0), 3000)).await.is_ok()),
+            _ => {}
+        }
+        caller.compute(100 * second).await;
+    };
+    let hardware = Hardware { jitter: Duration::from_millis(5), ..Hardware::default() };
+    let mut simulation =
+        Simulation::new(&Setup { hardware, ..Setup::new(&Layout::block(&[4, 4, 1]), 0) }, program);
+    while simulation.step(struck_at - second) {}
+    simulation.open_black_hole(0, 1);
+    while simulation.step(struck_at + second / 100) {}
+    for (paused, time) in [(true, pause), (false, 10 * second)] {
+        (0..4).for_each(|process| simulation.set_paused(process, paused));
+        while simulation.step(struck_at + time) {}
+    }
+    has_arrived.get()
 }
 
 /// Both faults strike rank 0 while its part of a barrier is on the wire.

@@ -15,6 +15,7 @@ use shoal::net::listeners;
 use shoal_os::process::thread_with_stack;
 
 use super::channel::Channel;
+use super::job_name::JobName;
 use super::roll::{Entry, Terms};
 use crate::launch::limits::{RECONNECT, STACK_BYTES, STRANGERS};
 
@@ -25,11 +26,11 @@ const NAMELESS: &str = "an earlier release";
 #[derive(Serialize, Deserialize)]
 pub enum Call {
     /// To machine 0, which gives an [`Answer`] within `timeout`.
-    Enrol { machine: usize, terms: Terms, entry: Entry, timeout: Duration },
+    Enrol { machine: usize, name: JobName, terms: Terms, entry: Entry, timeout: Duration },
     /// To a parent, which answers with the roll (the list of machines).
     Attach { machine: usize, job: u64 },
     /// To a machine 0 that may have been restarted: the job of this name still runs on this machine.
-    Running { machine: usize, name: u64 },
+    Running { machine: usize, name: JobName },
     /// The name of its build, which comes before any other call. The answer is the name of the listener's.
     /// Every release must keep this in its place, since it is all that two builds understand of each other.
     Greeting(String),
@@ -83,7 +84,7 @@ impl Listener {
     }
 
     /// Turns away all who call from now on.
-    pub fn refuse_the_rest(self, name: u64) -> io::Result<()> {
+    pub fn refuse_the_rest(self, name: JobName) -> io::Result<()> {
         let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, name));
         thread_with_stack(STACK_BYTES).spawn(refuse).map(drop)
     }
@@ -108,11 +109,14 @@ pub fn two_builds(theirs: &str, own: &str) -> String {
 }
 
 /// Answers a caller while the job of this `name` runs. One with another name is early for the next job, and may call again.
-pub fn refuse_latecomer((call, mut channel): (Call, Channel), name: u64) {
-    if let Call::Enrol { machine, terms, .. } = call {
+pub fn refuse_latecomer((call, mut channel): (Call, Channel), name: JobName) {
+    if let Call::Enrol { machine, name: theirs, .. } = call {
         let why = format!("its job is already running, and machine {machine} cannot join it again");
-        let _ =
-            channel.sending.send(&if terms.name == name { Answer::Refused(why) } else { Answer::OtherJob });
+        let _ = channel.sending.send(&if theirs.is_same_launch(name) {
+            Answer::Refused(why)
+        } else {
+            Answer::OtherJob
+        });
     }
 }
 

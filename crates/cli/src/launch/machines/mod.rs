@@ -7,6 +7,7 @@
 
 mod channel;
 mod extinction;
+mod job_name;
 mod listener;
 mod marks;
 mod rendezvous;
@@ -53,7 +54,7 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "FILE")]
     secret_file: PathBuf,
 
-    /// The job's name: the same on each machine, and new for each launch, a retry included
+    /// The job's name: the same on each machine, and new for each launch of a batch job, a retry included
     #[arg(long, required = false, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     job: String,
 

@@ -19,8 +19,6 @@ pub struct Terms {
     pub machines: usize,
     pub place: Placement,
     pub spares: usize,
-    /// A hash of `--job`.
-    pub name: u64,
 }
 
 /// A machine, as it introduces itself.

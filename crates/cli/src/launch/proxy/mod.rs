@@ -534,7 +534,12 @@ impl Proxy {
                     )));
                     self.child_ranks[child].signal(Signal::KILL);
                 }
-                Request::Barrier => self.enter_barrier(child),
+                Request::Barrier => {
+                    if self.server.serves_other_library() {
+                        self.report(Report::OtherLibrary);
+                    }
+                    self.enter_barrier(child);
+                }
                 Request::Note(statement) => {
                     if self.assignment.may_respawn && matches!(statement, Statement::Joined(_)) {
                         self.child_ranks[child].find_logs();

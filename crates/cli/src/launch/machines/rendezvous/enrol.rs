@@ -87,7 +87,7 @@ impl Client {
         };
         let timeout = self.deadline.saturating_duration_since(Instant::now());
         channel.stream().set_read_timeout(Some(timeout + CALL_TIMEOUT))?;
-        let call = Call::Enrol { machine: self.me, terms: self.terms, entry, timeout };
+        let call = Call::Enrol { machine: self.me, name: self.name, terms: self.terms, entry, timeout };
         Ok(channel.sending.send(&call).and_then(|()| channel.receiving.receive()))
     }
 

@@ -24,10 +24,12 @@ use shoal::net::listeners;
 use shoal_os::process::thread_with_stack;
 
 use super::channel::{self, Channel};
+use super::job_name::JobName;
 use super::listener::{self, Call, Entrance, Listener};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines, marks};
+use crate::allocation;
 use crate::launch::limits::{
     CALL_TIMEOUT, FIRST_CALL_TIMEOUT, LINK_TIMEOUT, RECONNECT, RESERVED_FILES, STACK_BYTES, STRANGERS,
     SUCCESSION,
@@ -48,6 +50,7 @@ pub struct Meeting {
 #[derive(Clone)]
 pub(super) struct Client {
     pub me: usize,
+    name: JobName,
     terms: Terms,
     entry: Entry,
     secret: Secret,
@@ -71,6 +74,7 @@ struct Enrolled {
 pub struct Departure {
     options: Machines,
     secret: Secret,
+    name: JobName,
     terms: Terms,
 }
 
@@ -86,14 +90,16 @@ impl Departure {
         );
         let secret = channel::read_secret(&options.secret_file)
             .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
-        let terms = Terms { machines, place, spares, name: fingerprint(&options.job) };
         let launch = fingerprint((&secret.mac("marks", &[])[..], &options.rendezvous, me, &options.job));
+        let batch_job = allocation::batch_job_of(machines).map(fingerprint);
+        let is_reused = !marks::add(&options.secret_file, launch);
         ensure!(
-            marks::add(&options.secret_file, launch),
+            batch_job.map_or(!is_reused, |batch_job| marks::add(&options.secret_file, launch ^ batch_job)),
             "machine {me} was launched with --job {} before, and cannot join that job again; for a new job or a retry, give all machines a new name",
             options.job
         );
-        Ok(Self { options, secret, terms })
+        let name = JobName { given: fingerprint(&options.job), batch_job, is_reused };
+        Ok(Self { options, secret, name, terms: Terms { machines, place, spares } })
     }
 
     /// The variable by which ranks find out whether their machines were given one command.
@@ -136,7 +142,7 @@ fn exit_at(time: Instant) -> io::Result<Sender<()>> {
 
 impl Client {
     fn new(departure: Departure, settings: &Settings, shape: Shape, respawns: usize) -> Result<Self> {
-        let Departure { options, secret, terms } = departure;
+        let Departure { options, secret, name, terms } = departure;
         let ports = settings.ports.clone();
         let needed = 1 + crate::joining::ports_needed(&shape, respawns);
         ensure!(
@@ -147,6 +153,7 @@ impl Client {
         let interfaces = if given.is_empty() { Vec::new() } else { shoal::init::choose_interfaces(&given)? };
         Ok(Self {
             me: options.machine as usize,
+            name,
             terms,
             entry: Entry { host: shoal::init::host_name(), sizes: shape.0, listener: None },
             secret,
@@ -173,10 +180,10 @@ impl Client {
                     let _ = channel.sending.send(roll);
                     children.push(Neighbour { name: roll.describe(machine), channel });
                 }
-                other => listener::refuse_latecomer(other, self.terms.name),
+                other => listener::refuse_latecomer(other, self.name),
             }
         }
-        listener.refuse_the_rest(self.terms.name)?;
+        listener.refuse_the_rest(self.name)?;
         Ok(children)
     }
 
@@ -184,7 +191,7 @@ impl Client {
     pub fn haunt_rendezvous(&self) {
         loop {
             if let Ok(mut channel) = self.call(&self.rendezvous) {
-                let _ = channel.sending.send(&Call::Running { machine: self.me, name: self.terms.name });
+                let _ = channel.sending.send(&Call::Running { machine: self.me, name: self.name });
             }
             pause();
         }

@@ -89,12 +89,12 @@ impl Client {
                 );
             }
             match listener.next_call(deadline) {
-                Some((Call::Enrol { terms, .. }, mut channel)) if terms.name != self.terms.name => {
+                Some((Call::Enrol { name, .. }, mut channel)) if !name.is_same_launch(self.name) => {
                     let _ = channel.sending.send(&Answer::OtherJob);
                 }
                 // This is the next job, and the caller will come to it when it has finished the last.
-                Some((Call::Running { name, .. }, _)) if name != self.terms.name => {}
-                Some((Call::Enrol { machine, terms, entry, timeout }, mut channel)) => {
+                Some((Call::Running { name, .. }, _)) if !name.is_same_launch(self.name) => {}
+                Some((Call::Enrol { machine, terms, entry, timeout, .. }, mut channel)) => {
                     match self.objection(seats, machine, terms) {
                         Some(why) => drop(channel.sending.send(&Answer::Refused(why))),
                         None => {
