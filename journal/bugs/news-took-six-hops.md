@@ -6,13 +6,13 @@
 
 **Fix.** Among over 96 nodes, the finder also tells up to 96 all round the ring, and each tells those between. That is two hops. Only a node's first four notices are hurried so.
 
-**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/engine/src/agent/tests/error_broadcasts.rs).
+**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/agent/src/tests/error_broadcasts.rs).
 
 **Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
 
 **What is left.** The run that showed the bug [still took 11.5 s](../ten-seconds.md), on a machine that was not idle. On 260 nodes it took 8.8 s. Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s was late too.
 
-**So a collective's links are now probed every 1.5 s,** and not 2.5. A link is found after 8.2 s at most. `that_leaves_time_to_tell_1000_nodes` in [delays.rs](../../crates/engine/src/agent/tests/delays.rs) and that simulation both failed before.
+**So a collective's links are now probed every 1.5 s,** and not 2.5. A link is found after 8.2 s at most. `that_leaves_time_to_tell_1000_nodes` in [delays.rs](../../crates/agent/src/tests/delays.rs) and that simulation both failed before.
 No timeout is shorter, and a link still gets 14 tries. Nothing changes for messages, or for a collective on up to 120 nodes with one interface.
 The cost, while a collective is stalled among 1,000 nodes, is 770 packets a second for each node where it was 510 (simulated). The simulator's oracle now allows 2/3 of a packet for each node beyond 160, and not 256.
 
@@ -50,7 +50,7 @@ When one of 1,000 nodes loses power, 500 now list their links to it. For two sec
 
 The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In four more, with the machine's load at up to 470, it sent 205, 196, 194 and 199 (measured). So the margin is thin.
 
-**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/sim/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix.
+**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [waiting_crowds.rs](../../crates/sim/tests/sim/failures/waiting_crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix.
 In such jobs the oracle's allowance for a stalled collective now begins at 200 nodes, and not 160. It cannot be 256, since a long call there needs 171 probes and answers a second, and 44 or so of the rest.
 
 **Cost.** A report has one more flag. A link that the call does not need is found up to a second later, after at most 9.2 s. A long collective that is stalled on 200 nodes still passes the budget, by calculation.
@@ -68,7 +68,7 @@ The link was cut just after its probe, and 3 s later its prober was cut off. The
 
 The last column is an attempt at a mend. It cannot help in the second row, where the prober does not know that others have started a further call. There, cutting off a bystander took 10.3 s too, against 9.3.
 Inquiries could carry that news, but at up to a second for each hop, and a probe is due within 1.5 s. That was not built. The 10 seconds come first, so **every link of a collective is probed every 1.5 s again,** and the report's flag is gone.
-`two_faults_are_found_in_time_if_the_next_call_needs_the_link` and the test after it in [crowds.rs](../../crates/sim/tests/sim/crowds.rs) failed before.
+`two_faults_are_found_in_time_if_the_next_call_needs_the_link` and the test after it in [waiting_crowds.rs](../../crates/sim/tests/sim/failures/waiting_crowds.rs) failed before.
 
 The saving of relays stays. It was compared with the code without it in 210 runs on 120 to 256 nodes, with up to three stalled communicators, long calls, receives, late members and a tenth of the datagrams lost.
 A member made another call, left, died or paused, in some runs behind one-way cuts from all its neighbours. No error was lost, the latest came after 7.3 s in both, and a pause of 2 s gave none.
