@@ -6,10 +6,10 @@ Each was found by a model that wrote none of the code, trying the launcher as sc
 |---|---|---|
 | `mpirun -x NAME=VALUE ./ocean : ./server` | The server lacked the variable | As in Open MPI 5.0.11 (run): the first program's `-x` is for all, and a later one's for that alone |
 | `-wdir` | `PWD` named the launcher's folder, so two members wrote one file | `PWD` is the program's folder |
-| A program built with MPICH | It ran, with none of the promises and no word | One warning, when a rank reaches a fence having put a key that is not Shoal's |
+| A program built with MPICH | It ran, with none of the promises and no word | One warning, when a rank reaches a fence having named a key that is not Shoal's |
 | A program built with Open MPI | Each rank ran as a job of one | One warning, if the executable needs Open MPI's library. Behind a wrapper only Open MPI 5's own warning remains |
 
-Keys tell the libraries apart because every release of Shoal begins its own with `shoal-`. A new word in the greeting would have accused the older releases.
+Keys tell the libraries apart because every release of Shoal begins its own with `shoal-`. Looking only at puts missed MPICH on one node, which puts nothing. A new word in the greeting would have accused the older releases.
 Open MPI's symbols were tried before its libraries' names, but Shoal's Fortran programs have `mpi_fortran_in_place` too.
 
 ## A name and its batch job

@@ -8,4 +8,4 @@
 
 **Still open.** A run may not end because its ticket is gone. Nor can its lock decide, since a frozen batch host holds that too. Join by `job.sbatch`.
 
-**Test.** [The case](../../tests/known/requeued_job_runs_beside_spares_of_another_script) is expected to fail.
+**Test.** It is [mended](launches-that-mislead.md#a-joining-launch-lists-its-batch-job), and `tests/slurm/requeue.sh` holds it.

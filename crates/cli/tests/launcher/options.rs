@@ -135,13 +135,15 @@ fn pwd_names_each_programs_directory() {
 
 #[test]
 fn a_program_that_starts_up_with_another_library_runs_and_draws_one_warning() {
-    let start_up = |key: &str| {
-        let requests = format!("init 'put key={key} value=1' barrier_in barrier_in finalize");
+    let start_up = |request: &str| {
+        let requests = format!("init '{request}' barrier_in barrier_in finalize");
         let script = format!("for it in {requests}; do echo cmd=$it >&$PMI_FD; read -u $PMI_FD; done");
         run(Command::new(SHOAL).args(["run", "--layout", "2x2", "bash", "-c", &script]))
     };
-    start_up("-allgather-shm-1-0").assert_one_line(0, "not using Shoal");
-    let own = start_up("shoal-secret");
+    for request in ["put key=-allgather-shm-1-0 value=1", "get key=PMI_hwloc_xmlfile"] {
+        start_up(request).assert_one_line(0, "not using Shoal");
+    }
+    let own = start_up("put key=shoal-secret value=1");
     assert_eq!((own.status, &*own.errors), (0, ""));
 }
 

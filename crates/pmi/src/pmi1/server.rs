@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 
 use super::Loss;
 use super::line::Line;
+use super::mapping::MAPPING_KEY;
 use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
 /// What the launcher must do about a request.
@@ -112,7 +113,7 @@ impl Server {
         std::mem::take(&mut self.news)
     }
 
-    /// Whether a rank has put a key that is not Shoal's. In every release, those begin with `shoal-`.
+    /// Whether a rank has named a key that is not Shoal's. In every release, those that it puts begin with `shoal-`.
     pub fn serves_other_library(&self) -> bool {
         self.serves_other_library
     }
@@ -123,6 +124,8 @@ impl Server {
     }
 
     fn answer(&mut self, request: &Line) -> Option<Action> {
+        let is_other = |key: &str| !key.starts_with("shoal-") && key != MAPPING_KEY;
+        self.serves_other_library |= request.field("key").is_some_and(is_other);
         let reply = match request.command() {
             "init" => return Some(Action::Init),
             "get_appnum" => return Some(Action::Program),
@@ -202,7 +205,6 @@ impl Server {
         if key.len() > KEY_BYTES || value.len() > VALUE_BYTES {
             return "put_result rc=-1 msg=the_key_or_value_is_too_long";
         }
-        self.serves_other_library |= !key.starts_with("shoal-");
         self.store.insert(key.into(), value.into());
         self.news.push((key.into(), value.into()));
         "put_result rc=0"
