@@ -328,7 +328,7 @@ No old seed's schedule or workload changed.
 | The fleet's judge | Lost machines count against a majority; shrinks have 30 s | Stricter |
 
 A hello that was recorded but never arrived does let a stranger in. Only somebody on the network path can have one, which the promises
-leave out, so it is [a stated limit](../docs/design/channels.md#limits).
+leave out, so it is [a stated limit](../docs/known-issues.md).
 
 ### What hostile tests then found
 

@@ -17,7 +17,7 @@ turn to warm up. The nodes are emulated. Each figure is the median of the five r
 
 All the ranges overlap. Inside one node the medians are worse: a transpose by 4%, and a step during it by 10%. The same comparison at 31cc326 had them 2% worse and 4% better.
 Outside the main job, [the bound on idle buffers](bugs/private-memory.md) makes sums of 1 to 4 MiB take 1.2 to 1.6 times as long on a busy machine.
-Start-up of a large job, point to point, recovery and real networks were not timed. Each file in [bugs/](README.md#bugs) says what its mend costs in availability and protocol.
+Start-up of a large job, point to point, recovery and real networks were not timed. Each file in [bugs/](bugs/README.md) says what its mend costs in availability and protocol.
 
 ## Again at d77af7b
 

@@ -79,3 +79,33 @@ Rust 1.89 refuses the Fortran crate's constants that refer to mutable statics. W
 
 **Tried again** in a fresh Debian 12 root with `make`, `gcc`, `libc6-dev`, certificates and the current stable Rust: the installation, `mpicc`, `mpiexec`, `make demo` and both `shoal run` lines worked.
 Of `make test`, only a part was run there: its installer, and then the 171 quick tests on real processes, from a build made outside. All passed.
+
+## A manual of half the length
+**Problem.** At 534e97cc the README, `docs/` and the changelog had 60,591 words. The README was 88% known issues, and showed no code and no output. The changelog was a diary under 31 headings, and contradicted itself on the cost of an agree. The guides reached their corner cases on the first screen, and the design pages transcribed the code.
+
+| Option | Verdict |
+|---|---|
+| Shorten each page in place | A newcomer still meets the rules before the task |
+| Drop the corner cases | Programs rely on them, and 534e97cc is released |
+| A guide without corner cases, and the rules in pages of reference | Taken |
+| Keep the long design pages, outside `docs/` | It would meet the budget and help nobody. Two of their sentences were already untrue, since nothing holds prose against code |
+
+| Old text | Now in |
+|---|---|
+| The README's known issues | [One table](../docs/known-issues.md). Related entries share a row, and each test has the details |
+| The promises' corner cases, and topologies | [rules.md](../docs/rules.md) |
+| Recovery by hand, outages, finalizing | [by-hand.md](../docs/by-hand.md) |
+| Spares, joining, launchers | [spares.md](../docs/spares.md) |
+| Diagnosing: output, statuses, signals | [exit-status.md](../docs/exit-status.md) |
+| Porting, and coming from other libraries | [first-job.md](../docs/first-job.md), [speed.md](../docs/speed.md), [porting.md](../docs/porting.md) |
+| The changelog's changes to features that 0.1.0 lacked | Those features' pages, as rules. Upgrade steps that no refusal would reveal stay |
+| The design pages' timers and special cases | The code's `limits.rs` files and headers. The long pages are in 534e97cc |
+
+**How we checked that no rule went.** A script listed every quoted name, and every figure with a unit, that an old page of the guide or reference had and no new page has. We read the old pages against the new ones too. That put back about thirty rules that the first draft had lost.
+What stays out is old measurements, samples of output, and the inner workings of `shoal status`, the report and the saving of output.
+
+**A wrong guess.** The first draft dropped the cost of an agree, a millisecond for each node, since the changelog said that it had gone. The faster vote [had been deleted](quick-votes.md), so it was true.
+
+**What is not Shoal's.** Eight known issues also go wrong with no MPI, or cannot be told. [Small programs](../tests/docs/test_without_mpi.py) now show that for each but the reused job name, which has an argument. Their cases stay in `tests/known`, so that we hear if one begins to pass.
+
+Tests hold the budgets of words, the README's known issues against the table, and the output that the pages show against the real one.

@@ -60,7 +60,7 @@ That fills the shared receive queue, and a buffer that then cannot be posted aga
 |---|---|
 | Posting receives only after an empty poll | Not built. It only narrows the race |
 | Renewing the device when pinned memory grows | Not built. Each renewal stalls a job for 100 ms |
-| [Our own rendezvous](../docs/design/libfabric.md#long-messages-on-verbs) | Kept. It has the same three trips, and pinned memory stayed level |
+| [Our own rendezvous](../docs/design/libfabric.md) | Kept. It has the same three trips, and pinned memory stayed level |
 
 ## Speed on the `tcp` provider
 

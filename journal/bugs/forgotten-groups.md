@@ -9,7 +9,7 @@ failed, and a receive behind a broken link hung. An agreement hung on a member t
 **Cause.** Right answers needed a record of the freed group, and records were kept by count. Without one, a process said "no such group" by way of the agents.
 That overtook its frames, and was taken for "never took part". While it was making any group, it said nothing about all unknown ones.
 
-**Fix.** No answer needs a record now ([the design](../../docs/design/failures.md#a-freed-communicator)). Keeping records until all members
+**Fix.** No answer needs a record now ([the design](../../docs/design/failures.md#communicators)). Keeping records until all members
 have freed would have cost every free a round of messages, and memory without a bound beside a member that never frees.
 
 - A group's name shows the call that makes it, so a process knows which names it may yet get.

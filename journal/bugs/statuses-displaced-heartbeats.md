@@ -6,7 +6,7 @@ Case: `finalizing_ranks_silence_healthy_nodes`.
 
 **Cause.** A heartbeat carried its node's lists, and an answer was cut at three packets. Those then held 47 nodes of 512, so gossip was eleven times slower.
 
-**Fix.** Every answer has the heartbeats of all nodes. The lists are a [status](../../docs/design/failures.md#statuses) that travels behind them, and a heartbeat only names its version.
+**Fix.** Every answer has the heartbeats of all nodes. The lists are a [status](../../docs/design/failures.md#membership) that travels behind them, and a heartbeat only names its version.
 A status stays the same while time merely passes, so it has to reach each node only once, and a ping asks for those that are lacking.
 Nobody counts on from a silence that a newer version may have taken back. Otherwise a late status would blame a process that had woken.
 

@@ -18,7 +18,12 @@ SHOAL = ROOT / "build/prefix/bin/shoal"
 PATIENCE_S = 300
 
 # The most words, as `wc -w` counts them. To add to a full page, shorten it, or move a corner case to a page of reference.
-WORDS = {"README.md": 1200}
+WORDS = {
+    "README.md": 1200,
+    "docs/promises.md": 1500,
+    "docs/recovery.md": 2940,
+    "README.md CHANGELOG.md docs/**/*.md": 33000,
+}
 
 # Commands that are not run here, each with the file and the name of what covers it.
 COVERED_ELSEWHERE = {
@@ -111,6 +116,11 @@ class Text(unittest.TestCase):
                 texts = [page.read_text() for pattern in patterns.split() for page in ROOT.glob(pattern)]
                 self.assertLessEqual(len(" ".join(texts).split()), budget)
 
+    def test_no_page_links_into_the_journal(self) -> None:
+        for page in [ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md")]:
+            with self.subTest(page=page.name):
+                self.assertEqual([link for link in pages.relative_links(page) if "journal/" in link], [])
+
     def test_commands_that_are_left_out_are_still_shown_and_still_covered(self):
         shown = [command.line for page in PAGES for command in pages.commands(page)]
         for line, (file, name) in COVERED_ELSEWHERE.items():
@@ -147,7 +157,7 @@ class Text(unittest.TestCase):
             self.assertEqual((algorithm, costs), (winner, " | ".join(f"{float(figure):,.0f}" for figure in figures)))
 
     def test_every_algorithm_and_page_is_listed(self):
-        for listing, pattern in ("algorithms.md", "crates/plan/src/algorithms/*"), ("README.md", "docs/*.md"):
+        for listing, pattern in ("algorithms.md", "crates/plan/src/algorithms/*"), ("README.md", "docs/**/*.md"):
             links = " ".join(pages.relative_links(ROOT / "docs" / listing))
             for path in ROOT.glob(pattern):
                 if path.name not in ("mod.rs", listing):

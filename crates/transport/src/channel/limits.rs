@@ -1,4 +1,4 @@
-//! The bounds on everything that channels hold or wait for. docs/design/channels.md shows how the times fit together.
+//! The bounds on everything that channels hold or wait for. docs/design/channels.md has the protocol.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

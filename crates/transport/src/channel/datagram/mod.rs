@@ -15,7 +15,7 @@
 //!
 //! No peer is more than one call ahead in a collective, and a message goes this way only in answer to a frame from its
 //! receiver. So these datagrams need no congestion control. A connection
-//! whose datagrams are often missed goes without them for a while. docs/design/channels.md has the rules.
+//! whose datagrams are often missed goes without them for a while.
 
 mod cipher;
 

@@ -1,0 +1,145 @@
+# Every entry of the journal
+
+[Twenty of them](README.md) matter most. [The bugs](bugs/README.md) have a list of their own.
+
+## Collectives
+- [plans](plans.md): an algorithm is a pure function to a few strands of steps, and credit is part of the plan.
+- [selection](selection.md): a cost model in integers picks the algorithm, the radix and the leaders.
+- [steady-choice](steady-choice.md): start-up keeps usual values for the cores, so every start chooses the same plan.
+- [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
+- [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
+- [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
+- [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
+- [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
+- [quiet-ranks](quiet-ranks.md): the library's threads and timers keep off a stepping rank's core.
+- [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
+- [zero-copy](zero-copy.md): large blocks spliced to their sockets, with the guards as their checksums.
+- [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
+- [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
+- [packages](packages.md): a wheel and a Debian package hold the tree that `make install` makes.
+- [partial-collectives](partial-collectives.md): gathers, scatters and scans reuse the relay and the collation.
+- [uneven](uneven.md): calls whose counts only the two ends know have one algorithm.
+- [neighbourhoods](neighbourhoods.md): they are exchanges of messages, and not plans.
+- [persistent-collectives](persistent-collectives.md): each runs in a hidden duplicate of its communicator.
+- [kernels](kernels.md): the same bits in any floating-point mode.
+- [resilient-loop](resilient-loop.md): the library calls the model and jumps out of it, and a restore takes an inventory of the copies.
+- [commits-and-files](commits-and-files.md): a commit syncs every open file, what that costs, and what a recovery still cannot undo.
+- [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
+- [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
+
+## Messages, memory and waiting
+- [connections](connections.md): direct and capped, since a relay fails for a third party.
+- [forwarding](forwarding.md): beyond the cap, short frames share one connection for each pair of nodes.
+- [dense-nodes](dense-nodes.md): on nodes of over 65 ranks, senders share rings.
+- [large-tables](large-tables.md): splits, tables and plans among 196,608 ranks.
+- [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
+- [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
+- [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
+- [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
+- [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
+- [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
+- [free-receivers](free-receivers.md): ranks that are not sending receive, and a finished call acknowledges the one before.
+- [worst-rows](worst-rows.md): jumbo datagrams, and what did not mend the sweeps' slowest collectives.
+- [short-path](short-path.md): a small call costs the code and data that it touches, so blocking ones skip the request, the queue and the pass.
+- [short-collectives](short-collectives.md): between nodes they are bound by the kernel's TCP, and drift with it.
+- [halos](halos.md): sends without requests, passes that stop early, chores on one beat, and lending from 24 KiB.
+- [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
+- [idle-requests](idle-requests.md): compounds are woken by their parts, and stalled communicators take turns.
+- [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
+- [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
+- [single-copy-identity](single-copy-identity.md): every read of another process also reads its token.
+- [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
+- [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
+- [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
+- [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
+
+## Failures
+- [membership](membership.md): one agent a node gossips heartbeats within a budget; both designs' figures, and what broke.
+- [node-agent](node-agent.md): a third thread beats, and one word in shared memory is both the lease and the saved state.
+- [failure-detection](failure-detection.md) and [agreement](agreement.md): the first design, in which every rank probed and voted.
+- [joining](joining.md): numbers are set aside for new nodes, and the job's vote gives them out.
+- [outages](outages.md): an agreement outlasts the call that had no quorum.
+- [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
+- [absences](absences.md): the newer calls, held to the same promises.
+- [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
+- [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.
+- [unflushed-output](unflushed-output.md): a hidden runtime is unbuffered, and an abort waits longer for a starved writer.
+- [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
+- [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
+
+## Starting
+- [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
+- [wrong-launchers](wrong-launchers.md): no job of one by accident, no flag dropped in silence, and three errors that misled.
+- [pmix](pmix.md): a rank is connected only during start-up and in an abort, and `mpiexec` hands over to `srun`.
+- [binding](binding.md): by default, only a job that leaves no room for another is bound.
+- [default-interface](default-interface.md): it is chosen from all nodes' addresses.
+- [machines](machines.md): launchers form a tree, and after start-up none depends on another.
+- [exit-status](exit-status.md): ranks tell the launcher whom the job finished without, or that it failed.
+- [identities](identities.md): a job is known by a required name, and a job with spares runs one program.
+- [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
+
+## The interface
+- [interface](interface.md): the C ABI is generated from one table.
+- [names](names.md): the code has the field's words, and a script that followed definitions put them there.
+- [libfabric](libfabric.md): RDMA carries the bytes of streams that begin as TCP, so the channels stay as they are.
+- [transport-interface](transport-interface.md): the fabric is four traits, and a transport may hold a buffer until an event gives it back.
+- [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
+- [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
+- [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
+- [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
+- [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
+- [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
+- [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
+- [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
+- [communicators](communicators.md): an intercommunicator is one group with two sides.
+- [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
+- [shared-windows](shared-windows.md): locks that a failure cannot strand.
+- [one-sided](one-sided.md): commands go as frames and all answers as messages, so faults need no new handling.
+
+## Tools
+- [recorder](recorder.md): each rank keeps its last calls in shared memory, and a failed job makes one report.
+- [status](status.md): the tool takes a key from a process of the job, and asks one rank of each node.
+- [report](report.md): the shortest time of any rank is the moving, and the rest is waiting.
+- [call-sites](call-sites.md): deadlocks and errors name their lines, and calls pay nothing for it.
+- [doctor](doctor.md): it calls the launcher's own sums, and runs a real job; plans are drawn by logical clocks.
+
+## Checking
+- [checker](checker.md): one schedule, on symbols, proves a plan. [proofs.txt](proofs.txt) has the runs at full size.
+- [simulator](simulator.md): the production engine under seeded faults, in virtual time.
+- [simulated-channels](simulated-channels.md): the real channels over simulated TCP, in place of a model of them.
+- [simulated-weather](simulated-weather.md): queues, loss and hundreds of nodes, which show the first design's collapse.
+- [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
+- [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
+- [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
+- [audit](audit.md): recorded histories, held against the promises.
+- [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
+- [long-runs](long-runs.md): the last runs of the known cases, half a million seeds, the trials of endurance and the fleet's faults, with every miss.
+- [loosened-checks](loosened-checks.md): the tests and promises that had been made less strict, and what became of each.
+- [ten-seconds](ten-seconds.md): how soon a fault is an error everywhere, on up to 1,000 nodes.
+- [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
+- [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
+- [tidal](tidal.md): an example whose digest shows something.
+- [documentation](documentation.md): the pages' commands are run, on a fresh machine too, and the plot shows losses as it does wins.
+
+## Measuring
+- [baseline](baseline.md): the first commit that did the main job.
+- [speed](speed.md): the bars against the peers, and what the promises cost.
+- [bars](bars.md): every speed target, in two rounds; most are missed.
+- [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
+- [bench](bench.md): rival algorithms take turns within one job.
+- [cost-of-the-mends](cost-of-the-mends.md): the main job before and after the bugs were mended.
+- [control-packets](control-packets.md): how many the busiest node sends a second, on the wire.
+- [footprint](footprint.md): memory and start-up, on up to 8,192 ranks.
+- [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
+- [forecast](forecast.md): the main job at full size, simulated.
+- [real-machines](real-machines.md): speed and faults off the emulator.
+- [changed-tests](changed-tests.md): independent verdicts on the tests that changed since the last release.
+- [eased-tests](eased-tests.md): the verdict on each test that was eased before the last release.
+- [record-at-size](record-at-size.md): a record of 303 jobs with few files, held against each promise.
+- [mixtures](mixtures.md): a seeded mixture of calls on real processes, and the bugs that it finds.
+- [core-leftovers](core-leftovers.md), [detector-limits](detector-limits.md) and [unusual-programs](unusual-programs.md): why the remaining known issues are open.
+- [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
+- Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
