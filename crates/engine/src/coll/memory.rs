@@ -12,6 +12,7 @@ use shoal_plan::Lane;
 use shoal_plan::limits::{SHARED_BYTES, staging_note_offset, staging_offset};
 use shoal_wire::{At, CommId, Fabric, Mapped, Staging, StagingClaim};
 
+use super::Collectives;
 use crate::Engine;
 use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
 
@@ -143,6 +144,10 @@ pub(crate) struct LargeLanes {
 }
 
 impl LargeLanes {
+    pub fn recent(&self) -> impl Iterator<Item = (CommId, Lane)> {
+        self.recent.iter().copied()
+    }
+
     pub(super) fn note_use(&mut self, comm: CommId, lane: Lane) {
         if let Some(index) = self.recent.iter().position(|&other| other == (comm, lane)) {
             self.recent.remove(index);
@@ -189,20 +194,9 @@ impl<F: Fabric> Engine<F> {
     #[cold]
     pub fn take_unused_scratch(&mut self) -> Vec<F::Region> {
         let (mut unused, mut kept_bytes) = (Vec::new(), 0);
-        for (comm, lane) in &self.worker.large_lanes.recent {
-            let Some(comm) = self.comms.get_mut(comm) else { continue };
-            let lane_queue = &mut comm.collectives.lane_queues[*lane as usize];
-            let memory = &mut lane_queue.memory;
-            memory.counted_bytes = 0;
-            // A lane that is running is counted again when its call ends.
-            if lane_queue.current.is_some() {
-                continue;
-            }
-            if std::mem::take(&mut memory.is_scratch_used) {
-                kept_bytes += memory.count_scratch();
-            } else {
-                memory.scratch_bytes = 0;
-                unused.extend(memory.scratch.take());
+        for (comm, lane) in self.worker.large_lanes.recent() {
+            if let Some(comm) = self.comms.get_mut(&comm) {
+                kept_bytes += comm.collectives.review_scratch(lane, &mut unused);
             }
         }
         self.worker.large_lanes.scratch_bytes = kept_bytes;
@@ -217,12 +211,36 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Takes a lane's memory. A lane that is running is noted again when its call ends.
     #[cold]
     fn unmap_lane(&mut self, comm: CommId, lane: Lane) {
-        let lane_queue =
-            self.comms.get_mut(&comm).map(|comm| &mut comm.collectives.lane_queues[lane as usize]);
-        if let Some(lane_queue) = lane_queue.filter(|lane_queue| lane_queue.current.is_none()) {
+        if let Some(comm) = self.comms.get_mut(&comm) {
+            comm.collectives.unmap_lane(lane);
+        }
+    }
+}
+
+impl<F: Fabric> Collectives<F> {
+    /// Adds a lane's scratch to `unused` if no call has needed it since the last time. Returns how much the lane keeps.
+    pub fn review_scratch(&mut self, lane: Lane, unused: &mut Vec<F::Region>) -> usize {
+        let lane_queue = &mut self.lane_queues[lane as usize];
+        let memory = &mut lane_queue.memory;
+        memory.counted_bytes = 0;
+        // A lane that is running is counted again when its call ends.
+        if lane_queue.current.is_some() {
+            return 0;
+        }
+        if std::mem::take(&mut memory.is_scratch_used) {
+            return memory.count_scratch();
+        }
+        memory.scratch_bytes = 0;
+        unused.extend(memory.scratch.take());
+        0
+    }
+
+    /// Takes a lane's memory. A lane that is running is noted again when its call ends.
+    pub fn unmap_lane(&mut self, lane: Lane) {
+        let lane_queue = &mut self.lane_queues[lane as usize];
+        if lane_queue.current.is_none() {
             lane_queue.memory = LaneMemory::default();
         }
     }

@@ -35,11 +35,11 @@ pub enum Awaited {
 }
 
 /// A call on the short path.
-struct ShortCall<'a, F: Fabric> {
-    invocation: &'a Invocation<F>,
-    signature: Signature,
+pub(crate) struct ShortCall<'a, F: Fabric> {
+    pub invocation: &'a Invocation<F>,
+    pub signature: Signature,
     /// Where its plan is in the small lane's cache.
-    plan: usize,
+    pub plan: usize,
 }
 
 impl<F: Fabric> ShortCall<'_, F> {
@@ -78,7 +78,7 @@ impl<'a, M> Places<'a, M> {
 }
 
 /// Why the steps have stopped.
-enum Stop {
+pub(crate) enum Stop {
     Finished,
     Waiting(Awaited),
     /// The executor must take over.
@@ -117,18 +117,18 @@ impl<F: Fabric> Engine<F> {
         let is_alone = watched != Some(None) && self.worker.observations.is_none();
         let (comm, worker) = (self.comms.get_mut(&id).expect("the group exists"), &mut self.worker);
         debug_assert!(signature == invocation.signature().numbered(comm.collectives.calls + 1));
-        let Some(plan) = is_alone.then(|| comm.begin_short(worker, &invocation, signature)).flatten() else {
+        let is_open = is_alone && comm.error_state.comm_error.is_none();
+        let Comm { collectives, peer_table, .. } = &mut **comm;
+        let Some(plan) =
+            is_open.then(|| collectives.begin_short(worker, peer_table, &invocation, signature)).flatten()
+        else {
             return Some(self.collective_in_full(id, invocation));
         };
         let call = ShortCall { invocation: &invocation, signature, plan };
         let unusual = 'steps: loop {
-            match comm.run_short(worker, &call) {
+            match collectives.run_short(worker, peer_table, &call) {
                 Stop::Finished => {
-                    comm.collectives.lane_queues[Lane::Small as usize].end_short(
-                        worker,
-                        &comm.peer_table,
-                        &call,
-                    );
+                    collectives.end_short(worker, peer_table, &call);
                     self.unmap_stale_lanes();
                     return None;
                 }
@@ -142,7 +142,7 @@ impl<F: Fabric> Engine<F> {
                 Stop::Unusual => break None,
             }
             while let Some(event) = worker.fabric.next_event() {
-                if !comm.deliver_short(worker, &call, &event) {
+                if !collectives.deliver_short(worker, peer_table, &call, &event) {
                     break 'steps Some(event);
                 }
             }
@@ -179,17 +179,7 @@ impl<F: Fabric> Engine<F> {
         event: Option<Event<F::Region>>,
     ) -> Request {
         let request = self.worker.requests.open(id, false);
-        self.with_comm(id, |comm, _| {
-            let lane_queue = &mut comm.collectives.lane_queues[Lane::Small as usize];
-            lane_queue.queue.push_back(Pending {
-                request,
-                signature,
-                invocation,
-                is_held: false,
-                guard: Guard::Absent,
-            });
-            lane_queue.current = Some(Current::Cached(plan));
-        });
+        self.with_comm(id, |comm, _| comm.collectives.queue_short(request, (signature, plan), invocation));
         if let Some(event) = event {
             self.take_events_from(event);
         }
@@ -197,36 +187,26 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
-impl<F: Fabric> super::LaneQueue<F> {
-    #[inline(always)]
-    fn end_short(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, call: &ShortCall<F>) {
-        self.finished = self.finished.wrapping_add(1);
-        self.implied_acks.end_call(&mut worker.fabric, peer_table, call.signature, &self.plans[call.plan]);
-        self.note_memory(worker, peer_table.id, Lane::Small);
-        worker.requests.count_finished_call();
-    }
-}
-
-impl<F: Fabric> Comm<F> {
+impl<F: Fabric> Collectives<F> {
     /// Numbers the call and readies its plan, unless it is not one for the short path.
     #[inline(always)]
-    fn begin_short(
+    pub fn begin_short(
         &mut self,
         worker: &mut Worker<F>,
+        peer_table: &PeerTable,
         Invocation { call, operator, .. }: &Invocation<F>,
         signature: Signature,
     ) -> Option<usize> {
-        let Collectives { calls, segment, lane_queues, unexpected, .. } = &mut self.collectives;
-        if call.lane(self.peer_table.size()) != Lane::Small
+        let Collectives { calls, segment, lane_queues, unexpected, .. } = self;
+        if call.lane(peer_table.size()) != Lane::Small
             || call.in_place && call.collective == Collective::Alltoall
-            || self.error_state.comm_error.is_some()
             || matches!(operator, Some((Operator::User(_), _)))
             || unexpected.iter().any(|early| early.envelope.signature != signature)
         {
             return None;
         }
         let (segment, lane_queue) = (segment.as_ref()?, &mut lane_queues[Lane::Small as usize]);
-        let plan = lane_queue.plans.find(worker, &self.peer_table, call, signature);
+        let plan = lane_queue.plans.find(worker, peer_table, call, signature);
         let (running_plan, memory) = (&mut lane_queue.plans[plan], &mut lane_queue.memory);
         running_plan.needed_steps?;
         let (fabric, half) = (&mut worker.fabric, lane_queue.finished % 2);
@@ -240,8 +220,13 @@ impl<F: Fabric> Comm<F> {
 
     /// Runs the steps as far as they go.
     #[inline(always)]
-    fn run_short(&mut self, worker: &mut Worker<F>, call: &ShortCall<F>) -> Stop {
-        let Collectives { lane_queues, unexpected, .. } = &mut self.collectives;
+    pub fn run_short(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        call: &ShortCall<F>,
+    ) -> Stop {
+        let Collectives { lane_queues, unexpected, .. } = self;
         let lane_queue = &mut lane_queues[Lane::Small as usize];
         let places = call.at(&lane_queue.memory, lane_queue.finished % 2);
         let RunningPlan { strand_states, needed_steps, .. } = &mut lane_queue.plans[call.plan];
@@ -301,7 +286,7 @@ impl<F: Fabric> Comm<F> {
                 }
                 Step::Send { to, tag, from, bytes } => {
                     let from = places.of(if bytes == 0 { Space::Shared.at(0) } else { from });
-                    send_short(worker, &mut self.peer_table, to, (signature, tag), from, bytes);
+                    send_short(worker, peer_table, to, (signature, tag), from, bytes);
                 }
                 Step::PostReceive { from, tag, to, bytes } => {
                     let envelope = Envelope { from, signature, tag, left_bytes: bytes };
@@ -327,11 +312,41 @@ impl<F: Fabric> Comm<F> {
         Stop::Finished
     }
 
+    /// Ends a call whose steps have finished.
+    #[inline(always)]
+    pub fn end_short(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, call: &ShortCall<F>) {
+        let lane_queue = &mut self.lane_queues[Lane::Small as usize];
+        lane_queue.finished = lane_queue.finished.wrapping_add(1);
+        let plan = &lane_queue.plans[call.plan];
+        lane_queue.implied_acks.end_call(&mut worker.fabric, peer_table, call.signature, plan);
+        lane_queue.note_memory(worker, peer_table.id, Lane::Small);
+        worker.requests.count_finished_call();
+    }
+
+    /// Hands a call to the executor, as far as it has got.
+    pub fn queue_short(
+        &mut self,
+        request: Request,
+        (signature, plan): (Signature, usize),
+        invocation: Invocation<F>,
+    ) {
+        let lane_queue = &mut self.lane_queues[Lane::Small as usize];
+        lane_queue.queue.push_back(Pending {
+            request,
+            signature,
+            invocation,
+            is_held: false,
+            guard: Guard::Absent,
+        });
+        lane_queue.current = Some(Current::Cached(plan));
+    }
+
     /// Takes an event if it is a faultless frame of a small collective here. Otherwise it changes nothing.
     #[inline(never)]
-    fn deliver_short(
+    pub fn deliver_short(
         &mut self,
         worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
         call: &ShortCall<F>,
         event: &Event<F::Region>,
     ) -> bool {
@@ -340,16 +355,16 @@ impl<F: Fabric> Comm<F> {
         else {
             return false;
         };
-        let (peer_table, bytes) = (&mut self.peer_table, header.length());
+        let bytes = header.length();
         let Some(from) = peer_table.group.rank_of(*from).filter(|_| header.comm() == peer_table.id) else {
             return false;
         };
         let is_ours = signature == call.signature;
-        if !is_ours && !signature.has_number(self.collectives.calls + 1) {
+        if !is_ours && !signature.has_number(self.calls + 1) {
             return false;
         }
         let (envelope, payload) = (Envelope { from, signature, tag, left_bytes }, At(&payload.0, payload.1));
-        let lane_queue = &mut self.collectives.lane_queues[Lane::Small as usize];
+        let lane_queue = &mut self.lane_queues[Lane::Small as usize];
         let receives = &mut lane_queue.plans[call.plan].strand_states[0].receives;
         if is_ours && receives.would_refuse(envelope, bytes)
             || !matches!(peer_table.admit(from, Lane::Small, header), Ok(Some(_)))
@@ -360,7 +375,7 @@ impl<F: Fabric> Comm<F> {
             let to = call.at(&lane_queue.memory, lane_queue.finished % 2).of(to.expect("it fits"));
             store(&mut worker.fabric, payload, to, bytes);
         } else {
-            self.collectives.unexpected.push(Unexpected { envelope, data: worker.keep(payload, bytes) });
+            self.unexpected.push(Unexpected { envelope, data: worker.keep(payload, bytes) });
         }
         true
     }

@@ -150,7 +150,143 @@ impl Allowance {
     }
 }
 
+/// A wait for something short, beside a large collective.
+pub(crate) struct Wait {
+    /// The serial number of the next request, which tells one wait from the next.
+    pub serial: u64,
+    pub stage: Stage,
+    /// Whether it may be for messages that share the bulk lane's connections.
+    pub shares_bulk_lane: bool,
+}
+
 impl Pacing {
+    /// What a pass may do in a wait.
+    #[inline]
+    pub fn allow_in_wait(
+        &mut self,
+        fabric: &mut impl Fabric,
+        machine: &Machine,
+        Wait { serial, stage, shares_bulk_lane }: Wait,
+        now_ns: u64,
+    ) -> Allowance {
+        self.has_just_waited = true;
+        let write_ns = self.speed.time_ns(self.frame_bytes);
+        let has_short_frames = self.has_short_frames();
+        let has_short_hops = machine.hop_ns < SHORT_HOP_NS;
+        let has_no_idle_time = self.has_no_idle_time(machine);
+        let has_played_part = self.waits.note_pass(serial, stage, now_ns);
+        if has_played_part
+            && self.waits.has_left_link_dry()
+            && (!has_short_frames || self.waits.is_far_behind())
+        {
+            self.waits.begin_shift(if has_no_idle_time { HELD_SHIFT_PERCENT } else { SHIFT_PERCENT });
+        }
+        self.waits.booked_ns = self.book(fabric, machine, 0);
+        let has_time_to_spare = self.has_time_to_spare();
+        let step_bytes = match self.waits.room() {
+            Room::Any => usize::MAX,
+            Room::Ns(_) if has_time_to_spare && self.waits.is_gathering() => 0,
+            Room::Ns(time_ns) => self.speed.bytes_in(time_ns),
+        };
+        let urgent_bytes = if has_time_to_spare { 0 } else { URGENT_FRAME_BYTES };
+        let may_read = self.frame_bytes <= urgent_bytes || self.frame_bytes / 2 <= step_bytes;
+        let absences = if has_time_to_spare { CREDIT_ABSENCES } else { 1 };
+        let delay_ns =
+            absences * self.waits.longest_absence_ns() + self.margin_ns() + CREDIT_WRITES * write_ns;
+        self.widening = machine.widening(delay_ns as usize);
+        Allowance {
+            step_bytes,
+            part_bytes: if has_short_hops { PART_BYTES } else { usize::MAX },
+            copy_bytes: COPY_PART_BYTES,
+            urgent_bytes,
+            gives_way: !shares_bulk_lane && now_ns < self.waits.overdue_ns,
+            pass_bytes: PASS_BYTES,
+            read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
+            lead_ns: if self.waits.is_stepping(now_ns) { self.lead_ns() } else { u64::MAX },
+            is_exceeded: !may_read,
+            ..Allowance::default()
+        }
+    }
+
+    /// Learns from a pass in a wait, which began at `start_ns` and has left `allowance`.
+    #[inline]
+    pub fn note_pass_in_wait(
+        &mut self,
+        fabric: &impl Fabric,
+        start_ns: u64,
+        has_moved: bool,
+        allowance: Allowance,
+    ) {
+        let Allowance { is_exceeded, overbooked_ns, spent_bytes, .. } = allowance;
+        let time_ns = if spent_bytes > 0 { fabric.now().as_nanos() as u64 - start_ns } else { 0 };
+        self.speed.add(spent_bytes, time_ns);
+        if !has_moved && !is_exceeded {
+            self.waits.note_drained();
+        }
+        let link_free_ns = overbooked_ns.map(|excess_ns| start_ns + excess_ns);
+        self.held_until_ns =
+            is_exceeded.then_some(self.waits.overdue_ns).into_iter().chain(link_free_ns).min();
+    }
+
+    /// What a pass may do after its wait has ended, unless the shift has too.
+    #[inline]
+    pub fn allow_in_shift(&mut self, now_ns: u64) -> Option<Allowance> {
+        let allowance = Allowance {
+            part_bytes: PART_BYTES,
+            pass_bytes: PASS_BYTES,
+            read_bytes: Some(PASS_BYTES),
+            lead_ns: self.lead_ns(),
+            ..Allowance::default()
+        };
+        self.waits.prolong(now_ns).then_some(allowance)
+    }
+
+    /// What a pass may do outside a wait. There is no limit unless the program steps.
+    #[inline]
+    pub fn allow_between_waits(&mut self, now_ns: u64, sources: Sources) -> Option<Allowance> {
+        if !self.waits.is_stepping(now_ns) {
+            return None;
+        }
+        // Housekeeping leaves the bulk work to the steps' waits, and so does a single test between two of them.
+        Some(if sources == Sources::All || std::mem::take(&mut self.has_just_waited) {
+            Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() }
+        } else {
+            Allowance { lead_ns: self.lead_ns(), ..Allowance::default() }
+        })
+    }
+
+    /// Books what a pass has sent, lifts its limits, and returns what became of them.
+    #[inline]
+    pub fn end_pass(&mut self, fabric: &mut impl Fabric, machine: &Machine) -> Allowance {
+        if self.unbooked_bytes > 0 {
+            self.book(fabric, machine, 0);
+        }
+        std::mem::take(&mut self.allowance)
+    }
+
+    /// Until when bulk work is held back, by the fabric's clock.
+    #[inline]
+    pub fn held_until(&self) -> Option<Duration> {
+        self.held_until_ns.map(Duration::from_nanos)
+    }
+
+    #[inline]
+    pub fn end_hold(&mut self) {
+        self.held_until_ns = None;
+    }
+
+    /// The large collective has ended.
+    #[inline]
+    pub fn forget_background(&mut self) {
+        (self.background, self.held_until_ns, self.unbooked_bytes) = (None, None, 0);
+    }
+
+    /// Whether the waits are too short for the bulk work, which must then hold some steps up.
+    #[inline]
+    pub fn has_no_idle_time(&self, machine: &Machine) -> bool {
+        machine.hop_ns < SHORT_HOP_NS && !self.waits.is_computing()
+    }
+
     /// A frame with `bytes` of payload has left for another node.
     #[inline(always)]
     pub fn note_sent(&mut self, bytes: usize) {
@@ -219,62 +355,20 @@ impl<F: Fabric> Engine<F> {
     /// the wait ends first.
     #[inline]
     pub fn bulk_held_until(&self) -> Option<Duration> {
-        self.worker.pacing.held_until_ns.map(Duration::from_nanos)
+        self.worker.pacing.held_until()
     }
 
     #[inline(never)]
     fn poll_in_wait(&mut self, sources: Sources) -> bool {
-        self.worker.pacing.held_until_ns = None;
+        self.worker.pacing.end_hold();
         let Some(stage) = self.foreground() else { return self.poll_freely(sources) };
         let (now_ns, shares_bulk_lane) = (self.now_ns(), self.awaits_long_messages());
         let Worker { pacing, fabric, config, requests, .. } = &mut self.worker;
-        pacing.has_just_waited = true;
-        let write_ns = pacing.speed.time_ns(pacing.frame_bytes);
-        let has_short_frames = pacing.has_short_frames();
-        let has_short_hops = config.machine.hop_ns < SHORT_HOP_NS;
-        let has_no_idle_time = has_short_hops && !pacing.waits.is_computing();
-        let has_played_part = pacing.waits.note_pass(requests.next_serial, stage, now_ns);
-        if has_played_part
-            && pacing.waits.has_left_link_dry()
-            && (!has_short_frames || pacing.waits.is_far_behind())
-        {
-            pacing.waits.begin_shift(if has_no_idle_time { HELD_SHIFT_PERCENT } else { SHIFT_PERCENT });
-        }
-        pacing.waits.booked_ns = pacing.book(fabric, &config.machine, 0);
-        let has_time_to_spare = pacing.has_time_to_spare();
-        let step_bytes = match pacing.waits.room() {
-            Room::Any => usize::MAX,
-            Room::Ns(_) if has_time_to_spare && pacing.waits.is_gathering() => 0,
-            Room::Ns(time_ns) => pacing.speed.bytes_in(time_ns),
-        };
-        let urgent_bytes = if has_time_to_spare { 0 } else { URGENT_FRAME_BYTES };
-        let may_read = pacing.frame_bytes <= urgent_bytes || pacing.frame_bytes / 2 <= step_bytes;
-        let absences = if has_time_to_spare { CREDIT_ABSENCES } else { 1 };
-        let delay_ns =
-            absences * pacing.waits.longest_absence_ns() + pacing.margin_ns() + CREDIT_WRITES * write_ns;
-        pacing.widening = config.machine.widening(delay_ns as usize);
-        let allowance = Allowance {
-            step_bytes,
-            part_bytes: if has_short_hops { PART_BYTES } else { usize::MAX },
-            copy_bytes: COPY_PART_BYTES,
-            urgent_bytes,
-            gives_way: !shares_bulk_lane && now_ns < pacing.waits.overdue_ns,
-            pass_bytes: PASS_BYTES,
-            read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
-            lead_ns: if pacing.waits.is_stepping(now_ns) { pacing.lead_ns() } else { u64::MAX },
-            is_exceeded: !may_read,
-            ..Allowance::default()
-        };
-        let (has_moved, Allowance { is_exceeded, overbooked_ns, spent_bytes, .. }) =
-            self.poll_within(allowance, sources);
-        let time_ns = if spent_bytes > 0 { self.now_ns() - now_ns } else { 0 };
-        let Pacing { waits, speed, held_until_ns, .. } = &mut self.worker.pacing;
-        speed.add(spent_bytes, time_ns);
-        if !has_moved && !is_exceeded {
-            waits.note_drained();
-        }
-        let link_free_ns = overbooked_ns.map(|excess_ns| now_ns + excess_ns);
-        *held_until_ns = is_exceeded.then_some(waits.overdue_ns).into_iter().chain(link_free_ns).min();
+        let has_no_idle_time = pacing.has_no_idle_time(&config.machine);
+        let wait = Wait { serial: requests.next_serial, stage, shares_bulk_lane };
+        let allowance = pacing.allow_in_wait(fabric, &config.machine, wait, now_ns);
+        let (has_moved, allowance) = self.poll_within(allowance, sources);
+        self.worker.pacing.note_pass_in_wait(&self.worker.fabric, now_ns, has_moved, allowance);
         if has_no_idle_time && has_moved && self.foreground().is_none() {
             self.finish_shift();
         }
@@ -283,56 +377,37 @@ impl<F: Fabric> Engine<F> {
 
     /// Keeps a caller whose wait has ended at its bulk work until the shift does.
     fn finish_shift(&mut self) {
-        loop {
-            let now_ns = self.now_ns();
-            let allowance = Allowance {
-                part_bytes: PART_BYTES,
-                pass_bytes: PASS_BYTES,
-                read_bytes: Some(PASS_BYTES),
-                lead_ns: self.worker.pacing.lead_ns(),
-                ..Allowance::default()
-            };
-            if !(self.worker.pacing.waits.prolong(now_ns) && self.poll_within(allowance, Sources::Network).0)
-            {
-                return;
-            }
-        }
+        while let Some(allowance) = self.worker.pacing.allow_in_shift(self.now_ns())
+            && self.poll_within(allowance, Sources::Network).0
+        {}
     }
 
     /// A pass outside a wait does all that is ready, but keeps to the link's rate while the program steps.
     #[inline(never)]
     pub(crate) fn poll_between_waits(&mut self, sources: Sources) -> bool {
-        if !self.has_background() || !self.worker.pacing.waits.is_stepping(self.now_ns()) {
-            return self.poll_freely(sources);
-        }
-        // Housekeeping leaves the bulk work to the steps' waits, and so does a single test between two of them.
-        let allowance = if sources == Sources::All || std::mem::take(&mut self.worker.pacing.has_just_waited)
+        if self.has_background()
+            && let Some(allowance) = self.worker.pacing.allow_between_waits(self.now_ns(), sources)
         {
-            Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() }
-        } else {
-            Allowance { lead_ns: self.worker.pacing.lead_ns(), ..Allowance::default() }
-        };
-        self.poll_within(allowance, sources).0
+            return self.poll_within(allowance, sources).0;
+        }
+        self.poll_freely(sources)
     }
 
     /// Returns whether anything moved, and what became of the allowance.
     fn poll_within(&mut self, allowance: Allowance, sources: Sources) -> (bool, Allowance) {
         self.worker.pacing.allowance = allowance;
         let has_moved = self.poll_freely(sources);
-        let worker = &mut self.worker;
-        if worker.pacing.unbooked_bytes > 0 {
-            worker.pacing.book(&mut worker.fabric, &worker.config.machine, 0);
-        }
-        (has_moved, std::mem::take(&mut worker.pacing.allowance))
+        let Worker { pacing, fabric, config, .. } = &mut self.worker;
+        (has_moved, pacing.end_pass(fabric, &config.machine))
     }
 
     fn has_background(&mut self) -> bool {
-        let (pacing, requests) = (&mut self.worker.pacing, &self.worker.requests);
-        if pacing.background.take_if(|request| requests.pending_in(*request).is_none()).is_some() {
-            (pacing.held_until_ns, pacing.unbooked_bytes) = (None, 0);
+        let Worker { pacing, requests, config, .. } = &mut self.worker;
+        if pacing.background.is_some_and(|request| requests.pending_in(request).is_none()) {
+            pacing.forget_background();
         }
         // A shared core is not this process's to leave idle.
-        pacing.background.is_some() && self.worker.config.machine.crowding == 1
+        pacing.background.is_some() && config.machine.crowding == 1
     }
 
     /// What the caller waits for, unless that is a large collective or none is running.
