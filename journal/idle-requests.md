@@ -4,7 +4,7 @@
 collective, and a message passed over every older receive. With 1,000 of them a round trip took up to 100 us instead of 0.6.
 
 ## What was chosen
-- **A [compound](../crates/engine/src/task/mod.rs) is woken by its parts.** A request's slot names the compound that waits for it.
+- **A [compound](../crates/engine/src/engine/task/mod.rs) is woken by its parts.** A request's slot names the compound that waits for it.
   A failure, a departure and each beat wake all compounds, since those concern them without ending a part. What follows a hidden
   barrier is now a compound too, and its own list is gone.
 - **[Stalled groups](../crates/engine/src/comm/active.rs) take turns.** Nothing announces that a counter has been raised, so such a group

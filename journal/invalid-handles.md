@@ -11,7 +11,7 @@
 | **End a job of several ranks, under any handler** | Kept. MPI calls the program erroneous, and lets the error be fatal |
 
 Six counters, the hidden barrier, the gaps in the calls' numbers and three kinds of agreement went with the counting.
-`engine/src/missed.rs` stays, since it keeps the place of a call whose communicator is valid and whose other arguments are not.
+`engine/src/engine/missed.rs` stays, since it keeps the place of a call whose communicator is valid and whose other arguments are not.
 
 **Cost.** Two of mpi4py's tests are [excused](../tests/mpi4py/excused.txt).
 

@@ -14,7 +14,7 @@ rank could work out its leader's plan, and the checker could not prove it.
 1. **A plan with a barrier in it.** Right, but every step of a model would wait for the slowest of 32,768 ranks.
 2. **A plan without the rule.** It would need credit, early storage and matching of its own: a second mailbox.
 3. **The mailbox that exists**, on tags that no wildcard matches, with all of a call's messages as one request
-   ([exchange.rs](../crates/engine/src/task/exchange.rs)).
+   ([exchange.rs](../crates/engine/src/engine/task/exchange.rs)).
 
 Only the third was built. It adds a collective's manners to plain messages: a failed part, or a block of the wrong
 length, closes the group. So a rank three hops from a dead one gets an error that names it.

@@ -61,7 +61,7 @@ two runs (one for 1x64):
 ## Failure
 
 The fabric recalls all of a process's loans at once. Had a recalled fetch closed its group, a failure in one group
-would have failed healthy calls in another. So [loans.rs](../crates/engine/src/coll/single_copy.rs) renews the loans that are
+would have failed healthy calls in another. So [loans.rs](../crates/engine/src/worker/single_copy.rs) renews the loans that are
 still good, and a reader waits for that or for the news that closed the group. A loan that stands and cannot be read
 is [sent in frames](bugs/sandbox.md). The first version reset a counter
 to take a loan down, which the simulator refused: counters only grow. Fault seeds from 2^32 on force one copy.

@@ -7,7 +7,7 @@ No setting ended two receives that waited for each other.
 
 **Cause.** The first two were spared because the receive might be cancelled, or the thread might send. Only collectives had an age.
 
-**Fix.** [deadlines.rs](../../crates/engine/src/fault/deadlines.rs) keeps the time since the caller began to wait or test. A wait whose peers have all left fails when the
+**Fix.** [deadlines.rs](../../crates/engine/src/engine/stalls/deadlines.rs) keeps the time since the caller began to wait or test. A wait whose peers have all left fails when the
 process has started and ended no request for `SHOAL_DEADLINE`, with a warning after a minute. `SHOAL_MESSAGE_DEADLINE`, which is off by default,
 limits waits for live ranks and the sleep of idle spares.
 A loop of `MPI_Iprobe` that slept for over 0.1 s each time was not watched at all. Probes that go on for 2 s now count as a wait until they pause for 30.

@@ -8,7 +8,7 @@ before it waited for a collective got errors.
 
 **Cause.** Only sends got copies at the exit. For the rest the library had to guess whether the buffers would last. A return from `main` it heard of too late.
 
-**Fix.** [Every send and collective moves onto copies](../../crates/engine/src/parting.rs), with its loans and stages, and a result is copied back when the program collects it.
+**Fix.** [Every send and collective moves onto copies](../../crates/engine/src/engine/finalize/parting.rs), with its loans and stages, and a result is copied back when the program collects it.
 The comparing of buffers is gone. A request with no copy goes on only if the handler's first call names it. Requests that a handler leaves are moved when it returns.
 The library also stands in for `__libc_start_main`, and so hears when `main` returns. The copying no longer needs `process_vm_readv`.
 

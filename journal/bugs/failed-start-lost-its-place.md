@@ -38,7 +38,7 @@ It then waited, and its second sum was added to the others' first. All had succe
 
 **Cost.** None for a valid program. At first the others heard of the error only once that rank had completed its request.
 
-**Heard late.** That took as long as the rank liked. The engine now keeps those calls, and uses up their places as soon as the group exists, also while the program computes (`engine/src/missed.rs`).
+**Heard late.** That took as long as the rank liked. The engine now keeps those calls, and uses up their places as soon as the group exists, also while the program computes (`engine/src/engine/missed.rs`).
 `while_it_is_uncollected`, in the same file, hung before. It costs a valid program nothing.
 
 **Attacked.** In 18 runs with an early collective, agreement or shrink, the others heard within a millisecond although that rank only computed (simulated).

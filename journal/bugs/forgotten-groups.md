@@ -14,7 +14,7 @@ have freed would have cost every free a round of messages, and memory without a 
 
 - A group's name shows the call that makes it, so a process knows which names it may yet get.
 - What comes by the agents only has the asker ask again by the channel, where the answer follows the data.
-- A collective fails only on proof that the member did not take part ([desertion.rs](../../crates/engine/src/fault/departure.rs)).
+- A collective fails only on proof that the member did not take part ([desertion.rs](../../crates/engine/src/comm/departure.rs)).
 - A send that is being cancelled ends as cancelled when its receiver is seen to have left. One that the program still holds on a freed communicator is no longer failed unasked, since it may yet be cancelled.
 - A sender whose channel is stuck with frames of no known group tells the receiver by way of the agents. That also covers a stuck answer, which hung with no frees at all.
 

@@ -7,7 +7,7 @@ One fragment's part of the buffer was never written, and every call succeeded: 5
 
 **Cause.** An exit [moves a receive onto a copy](exit-moves-requests-onto-copies.md), and freeing it moves it back. But the transport still held a place in the copy for the next fragment, and read it there.
 
-**Fix.** [Moving it back](../../crates/engine/src/parting.rs) first takes that place from the transport, as the move onto the copy does. Nothing else replaces a receive's memory.
+**Fix.** [Moving it back](../../crates/engine/src/engine/finalize/parting.rs) first takes that place from the transport, as the move onto the copy does. Nothing else replaces a receive's memory.
 
 **Test.** `so_does_one_that_is_freed_while_its_message_arrives` in [requests_at_exit.rs](../../tests/suite/messages/requests_at_exit.rs). Its program found the gap without the fix.
 

@@ -5,7 +5,7 @@
 **Cause.** A round counts if some member has seen a broken link close a group, and some member has not seen the outage end. But a member waited before its next round only if both were true of itself.
 Here one member's groups were closed, and another's frames were stuck. So every round counted, and nobody waited.
 
-**Fix.** A member that has seen a broken link close a group waits, whatever else it has seen (`engine/src/fault/futility.rs`). Every round that counts has such a member.
+**Fix.** A member that has seen a broken link close a group waits, whatever else it has seen (`engine/src/comm/futility.rs`). Every round that counts has such a member.
 
 **Test.** The seed is in [lasting_broken_link.rs](../../crates/sim/tests/sim/recovery/lasting_broken_link.rs), and failed before.
 

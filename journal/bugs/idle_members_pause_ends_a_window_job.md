@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 
 **Cause.** [The fix for polling loops](polling_a_window_never_hears_of_a_silent_rank.md) took every lock, flush and unlock for a poll.
 
-**Fix.** While a member is silent, the engine hears of each use of the window, and fails it only for a streak in which the rank learns nothing (`crates/engine/src/rma/polling.rs`).
+**Fix.** While a member is silent, the engine hears of each use of the window, and fails it only for a streak in which the rank learns nothing (`crates/engine/src/comm/window/polling.rs`).
 Fetches are judged by their results, since a spin lock and a counter of tasks make the same calls. How often a rank calls says nothing either.
 
 **Test.** `a_window_outlasts_the_pause_of_a_member_that_nobody_needs` in `tests/suite/files_and_windows/one_sided_completion.rs`, and the unit tests of `polling.rs`.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing calls that make communicat
 
 **Cause.** A member reports up the tree as it enters. Its report stayed there when it gave up, and passed for a member in the call.
 
-**Fix.** The query that a member sends as it gives up retracts its report, and whoever reads that later fails for the same cause (`crates/engine/src/comm/create/retractions.rs`).
+**Fix.** The query that a member sends as it gives up retracts its report, and whoever reads that later fails for the same cause (`crates/engine/src/engine/create/retractions.rs`).
 A report that is read before its retraction arrives can still give a success for some only, as the promises allow for a fault inside a call.
 
 **Test.** `calls_that_are_repeated_through_a_fault_succeed_together_soon_after_it` and the one after it, in `crates/sim/tests/sim/create/after_recovery.rs`.

@@ -7,7 +7,7 @@ Case: `revoke_is_lost_in_long_cut`.
 **Cause.** Agents drop a notice after 30 s. A member that missed it was told again only if it asked somebody who knew.
 
 **Fix.** Whoever knows of a revocation announces it again when its notice lapses, if a member was silent meanwhile
-([revocations.rs](../../crates/engine/src/fault/revocations.rs)). That outlasts freeing the communicator, and ends once the member is heard or has failed.
+([revocations.rs](../../crates/engine/src/worker/health/revocations.rs)). That outlasts freeing the communicator, and ends once the member is heard or has failed.
 
 **Test.** `a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes` in crates/sim/tests/sim/recovery/missed_news.rs.
 

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing windows.
 
 **Fix.** An epoch on the rank's own part that has no access counts as a look, like `MPI_Win_sync`. A loop that only puts and flushes may be loading a flag too, which Shoal cannot see. It now fails once it has gone on for 60 s beside a member that is known to be silent.
 
-**Test.** `so_does_polling_under_locks_between_other_accesses` in `tests/suite/files_and_windows/one_sided_completion.rs`, whose job fails without the fix, and the unit tests of `crates/engine/src/rma/polling.rs`.
+**Test.** `so_does_polling_under_locks_between_other_accesses` in `tests/suite/files_and_windows/one_sided_completion.rs`, whose job fails without the fix, and the unit tests of `crates/engine/src/comm/window/polling.rs`.
 
 **Cost.** A pause of over about 68 s fails a window to which others keep putting under locks, even if none needs the paused rank. One of over 9 s does so if they also lock their own parts [without changing them](storing_in_own_window_is_taken_for_polling.md).

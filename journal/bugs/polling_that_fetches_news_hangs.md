@@ -9,7 +9,7 @@ Found by a model that wrote none of the code, testing the fixes to windows and r
 **Fix.** A window fails once a rank has been fetching for 15 s beside a member that is known to be silent.
 The error is late, which stays open. Such a lock makes the same calls as a counter of tasks, so an error within 10 s would end those jobs at every pause of that length.
 
-**Test.** `loops_that_fetch_news_pass_for_work_only_for_a_time`, in `crates/engine/src/rma/polling.rs`. Three tests there are expected to fail: one for the late error, and two for the needless one.
+**Test.** `loops_that_fetch_news_pass_for_work_only_for_a_time`, in `crates/engine/src/comm/window/polling.rs`. Three tests there are expected to fail: one for the late error, and two for the needless one.
 
 **Cost.** A pause of over about 23 s fails a window from which others keep fetching, even if none needs the paused rank.
 

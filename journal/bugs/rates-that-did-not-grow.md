@@ -13,7 +13,7 @@ Cases: what `halo_cut_link_found_late`, `idle_receives_put_error_off` and `stall
 It asked about further collectives by the channels, but a process that computes reads those only while an agent's inquiry names it.
 
 **Fix.** Both rates grow so that a round takes two seconds, and repeats of probes come on top. A node gets up to four packets, which hold all that another's ranks report.
-What a process has beyond that goes [by the channels](../../crates/engine/src/fault/overflow.rs), once, and stands until it is taken back.
+What a process has beyond that goes [by the channels](../../crates/engine/src/engine/stalls/overflow.rs), once, and stands until it is taken back.
 One inquiry by the agents names all who have such mail. That replaces the separate question about collectives, and the turns.
 
 **Test.** [reach.rs](../../crates/agent/src/tests/reach.rs), and two tests in [many_stalls.rs](../../crates/sim/tests/sim/failures/many_stalls.rs). They failed before.

@@ -9,7 +9,7 @@ the Fortran example printed nothing and exited with 0.
 to mean that the others had gone on.
 
 **Fix.** A shrink or a rebuild carries one more bit: whether a broken link has closed a group since the last. The
-[fifth such round](../../crates/engine/src/fault/futility.rs) in a row that leaves nobody out fails on every member. Only the rounds
+[fifth such round](../../crates/engine/src/comm/futility.rs) in a row that leaves nobody out fails on every member. Only the rounds
 of one outage add up. A link that is known to be broken fails a group in 0.6 s, so the rounds are kept 8 s apart; otherwise
 an outage of ten seconds would use them up. The examples print the error and fail. The Python one now votes on each batch, since a fault
 in its recovery was fatal. The library does not evict an end of the link: that is a healthy node, and the program's to give up.

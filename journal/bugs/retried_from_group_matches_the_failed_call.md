@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing calls that make communicat
 **Cause.** These calls match only by their order on the job's communicator, which no recovery reset.
 
 **Fix.** A rank whose call has failed says so as it enters the next agreement that has all the call's members. The decision then starts a new generation for the groups among its participants, and the generation is part of a call's address.
-A call that is still waiting 2 s after its generation has ended enters the new one by itself. See `crates/engine/src/comm/create/generations.rs`.
+A call that is still waiting 2 s after its generation has ended enters the new one by itself. See `crates/engine/src/engine/create/generations.rs`.
 
 Counting every recovery would be shorter, but would delay a valid program with no fault, whose call runs beside an agreement.
 

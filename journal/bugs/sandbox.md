@@ -6,7 +6,7 @@ Case: `sandbox_after_init_breaks_job`.
 
 **Cause.** Both reading another rank's memory and `membarrier` were tried once, at start-up, and had no second way.
 
-**Fix.** A reader that is refused asks the lender for the bytes, which come in frames, a piece at a time ([loans.rs](../../crates/engine/src/coll/single_copy.rs)). That replaces the timer after which the call failed.
+**Fix.** A reader that is refused asks the lender for the bytes, which come in frames, a piece at a time ([loans.rs](../../crates/engine/src/worker/single_copy.rs)). That replaces the timer after which the call failed.
 A thread that cannot fence the lock's favourite waits 25 ms for its store, and the lock is never biased again. No processor's manual gives a number for that time,
 but any interrupt drains a processor's stores, and they take microseconds without one.
 

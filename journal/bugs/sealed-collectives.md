@@ -8,7 +8,7 @@ And for fear of that, a correct exit handler got errors after a failing exit, if
 **Cause.** Nothing says that an exit is near, and the library learned what a collective's buffer held only as its plan read it. One checksum would not do, since ranks mix their data before any has seen the whole of another's.
 A copy would double the memory of a transpose.
 
-**Fix.** A nonblocking or persistent collective [sums each 2 KiB](../../crates/engine/src/coll/buffer_guard.rs) of what its rank brings, as it starts. A step that reads some of that copies the blocks around it, checks them, and uses the copy.
+**Fix.** A nonblocking or persistent collective [sums each 2 KiB](../../crates/engine/src/worker/buffer_guard.rs) of what its rank brings, as it starts. A step that reads some of that copies the blocks around it, checks them, and uses the copy.
 If one has changed, the group is closed with `MPI_ERR_OTHER` and the rank's name. So each other rank gets the exact result or an error.
 - A rank that lends its buffer lends the seals too, and the reader checks. If that fails, it asks the lender, which checks for itself.
 - A call in place renews the seals of the blocks that it writes.

@@ -6,7 +6,7 @@ Case: `spare_lost_with_the_last_member`, which seed 19007 of the audit met now a
 
 **Cause.** A spare learns of its group only from a member's welcome, and the rebuild returned before that had left.
 
-**Fix.** A rebuild [returns](../../crates/engine/src/fault/spares.rs) once each of its spares has joined, has failed or is silent, or after 7.2 s. One spare would not do, since it may
+**Fix.** A rebuild [returns](../../crates/engine/src/engine/recovery/spares.rs) once each of its spares has joined, has failed or is silent, or after 7.2 s. One spare would not do, since it may
 share the member's node. A spare that is silent for that long is lost to the group's first collective in any case.
 
 **Test.** [rebuilt_groups.rs](../../crates/sim/tests/sim/recovery/rebuilt_groups.rs).

@@ -14,4 +14,4 @@ Found by a model that wrote none of the code, testing [the fix for loops that po
 A loop that changes its part and polls a flag in the very same epoch now has its error that late too. It makes the same calls and leaves the same bytes, and at 8e622f71 it hung.
 
 **What stays.** An epoch that only loads, or stores what was there, cannot be told from one that polls. A part of over 256 MiB is not compared, since that would slow each epoch and fill its untouched pages.
-`a_loop_that_puts_and_works_on_what_it_loads_is_not_waiting`, in `crates/engine/src/rma/polling.rs`, is expected to fail.
+`a_loop_that_puts_and_works_on_what_it_loads_is_not_waiting`, in `crates/engine/src/comm/window/polling.rs`, is expected to fail.

@@ -6,7 +6,7 @@ The reverse happened too: `MPI_Waitall` failed, though another thread was about 
 
 **Cause.** The tests looked no further than the first pending request. The wait watches 64 at a time, and took those for the whole list.
 
-**Fix.** The wait [reads through the rest](../../crates/engine/src/fault/long_lists.rs) every 0.1 s, and before it would give up on those that it watches.
+**Fix.** The wait [reads through the rest](../../crates/engine/src/engine/stalls/long_lists.rs) every 0.1 s, and before it would give up on those that it watches.
 A test reports a failure when [the wait would have returned](waitany-outlasts-a-finalized-peer.md), so that requests which end with it, as on a closed communicator, are still reported together. A fatal one it reports at once.
 Its flag is then false, and it changes no request. If it freed the failed one, a loop that looks only at the code of its last test would see success. `left_pending` in deadlines.c, which expected it to be freed, now expects the error again.
 

@@ -6,7 +6,7 @@
 
 `MPI_Waitall` had a hang of its own where errors return. After one request had failed it waited for the rest, whose senders might be waiting for this rank to act on the failure.
 
-**Fix.** [Deserters](waitany-outlasts-a-deserter.md) came first. For a peer that left in good order, a rank that has been blocked for a second now [surveys](../../crates/engine/src/fault/deadlocks.rs) those that its
+**Fix.** [Deserters](waitany-outlasts-a-deserter.md) came first. For a peer that left in good order, a rank that has been blocked for a second now [surveys](../../crates/engine/src/engine/stalls/deadlocks.rs) those that its
 other requests wait for, and they do likewise. The request fails if all are blocked on each other, with no message on its way. That is a proof and no timeout, so a program that would have gone on gets no error, unless it took a later failure or revocation to wake it.
 Failing it at `SHOAL_DEADLINE` was weighed and dropped: an idle server one of whose clients has finished would get that error.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Locking its own part restarts that streak. An epoch with no store still counts as a look.
 
-**Test.** `a_loop_that_stores_is_not_waiting_though_the_watch_begins_inside_its_epoch` in [polling.rs](../../crates/engine/src/rma/polling.rs) fails without the fix.
+**Test.** `a_loop_that_stores_is_not_waiting_though_the_watch_begins_inside_its_epoch` in [polling.rs](../../crates/engine/src/comm/window/polling.rs) fails without the fix.
 
 **Cost.** None.

@@ -57,7 +57,7 @@ pub enum Phase {
     Finished,
 }
 
-/// What a rank has been waiting for since [`STALL`](crate::limits::STALL) or longer.
+/// What a rank has been waiting for since `STALL` or longer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Waits {
     pub stall_queries: Vec<StallQuery>,
@@ -94,7 +94,7 @@ pub enum Topic {
     },
     /// To spares: a rebuild has given you ranks.
     Welcome(MemberList),
-    /// The asker has sent [stall queries](crate::fault::Overflow) by the channels, which a computing process
+    /// The asker has sent stall queries by the channels, which a computing process
     /// would not read.
     Overflow,
     /// The asker waits in `MPI_Comm_create_group` or a `_from_group` call. Has any member left, or rejected
@@ -208,7 +208,7 @@ pub struct Entry {
     pub is_unclaimed: bool,
     /// The rank's shares in the agreements that it has abandoned on other communicators.
     pub shares: i64,
-    /// The rank needs a new [generation](crate::comm::create::generations) of from-group creations.
+    /// The rank needs a new generation of from-group creations.
     pub starts_generation: bool,
 }
 

@@ -1,44 +1,37 @@
 //! Shoal's protocols: running plans, matching messages, noticing failures and agreeing on them.
 //!
-//! The engine has no sockets, threads or clock. All of that comes through a [`Fabric`], so the same code
+//! The engine has no sockets, threads or clock. All of that comes through a [`Fabric`](shoal_wire::Fabric), so the same code
 //! runs in production and in the simulator.
 //!
 //! Nearly all state belongs to one communicator. [`Engine`] owns the communicators, routes what arrives to them, and
 //! does the few things that concern the whole process. What concerns a whole node, such as who has failed, is for its
-//! [`Agent`].
+//! [`Agent`](shoal_agent::Agent).
+//!
+//! The folders are layers. Each imports only from those in the rows below its own, and adds methods only to its own types.
+//!
+//! | Folder | Has |
+//! |---|---|
+//! | `engine` | [`Engine`]: all that concerns several communicators |
+//! | `comm` | One communicator, and what a failure does to it |
+//! | `p2p`, `coll` | Messages and collectives. They return a failure, and never act on one |
+//! | `worker` | What the communicators of a process share |
+//! | `pacing` | How much bulk work fits beside a step |
+//! | `base` | Plain data |
 
+mod base;
 mod coll;
 mod comm;
 mod engine;
-mod error;
-mod fault;
-mod in_place;
-mod inbound;
-pub mod limits;
-mod losses;
-mod missed;
 mod p2p;
 mod pacing;
-mod parting;
-mod request;
-mod rma;
-mod task;
 mod worker;
 
-pub use coll::observation::Observation;
-pub use coll::{Awaited, Invocation, Operator, Upcall, UserFunction};
-pub use comm::create::Expected;
-pub use comm::group::Group;
-pub use comm::standing::Standing;
-pub use comm::unmatched::{NearMiss, Unmatched};
-pub use engine::{DeferredGuards, Engine};
-pub use error::{Error, ErrorKind};
-pub use fault::{Backlog, Membership, Samples};
-use in_place::Lifetime;
-pub use missed::Missed;
+pub use base::{Error, ErrorKind, Group, JobConfig, Outcome, Request, limits};
+pub use coll::{Awaited, Invocation};
+pub use comm::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
+pub use engine::{
+    Backlog, Channel, DeferredGuards, Engine, Expected, Exposure, Form, IntercommColl, Membership, Missed,
+    NearMiss, PartialPeerComm, PeerComm, Role, Samples, Standing, Subtask, Traffic, Unmatched,
+};
 pub use p2p::{Claim, SendMode};
-pub use parting::{Exposure, Traffic};
-pub use request::{Outcome, Request};
-pub use rma::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
-pub use task::{Channel, Form, IntercommColl, PartialPeerComm, PeerComm, Role, Subtask};
-pub use worker::{AsyncEvent, JobConfig};
+pub use worker::{AsyncEvent, Observation, Operator, Upcall, UserFunction};

@@ -72,7 +72,7 @@ pub enum Cause {
     Unreadable,
     /// The call's plan has more rounds than a counter can count.
     TooManyRounds,
-    /// What the culprit gave to a collective no longer fits its [guards](crate::coll::buffer_guard).
+    /// What the culprit gave to a collective no longer fits its guards.
     Changed,
     /// The buffer of the culprit's put no longer fitted its guard.
     ChangedPut,

@@ -60,7 +60,7 @@ impl CommId {
     }
 }
 
-/// The communicators of [one call](crate::comm::create::failed::Origin::name) differ in so many low bits. The next two
+/// The communicators of [one call](crate::Origin::name) differ in so many low bits. The next two
 /// tell an intercommunicator's groups apart.
 pub(crate) const SERIAL_BITS: u32 = 38;
 

@@ -8,18 +8,18 @@ use shoal_plan::limits::{MARK_BITS, STAMP_BYTES, ZERO_COPY_BYTES, counter_offset
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, Step, Strand};
 use shoal_wire::{At, Buffer, Cause, CollFrame, Counter, Fabric, Failure, Frame, Header, Signature, Staging};
 
-use super::buffer_guard::{BufferGuards, Excerpt};
+use super::OperatorOf;
 use super::receives::{Envelope, Receive, Receives};
 use super::short_path::needed_steps;
-use super::{Operator, OperatorOf, Upcall, UserFunction};
-use crate::coll::single_copy::{Reading, SingleCopyReader};
-use crate::comm::peer_table::{Payload, PeerTable};
-use crate::limits::{
+use crate::base::Request;
+use crate::base::limits::{
     FETCHED_BYTES, FRAME_BYTES, POSTED_RECEIVE_BYTES, SLICE_BYTES, TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
 };
 use crate::pacing::Stage;
-use crate::worker::Worker;
-use crate::{Lifetime, Request};
+use crate::worker::{
+    BufferGuards, Excerpt, Lifetime, Operator, Payload, PeerTable, Reading, SingleCopyReader, Upcall,
+    UserFunction, Worker,
+};
 
 /// A frame that came before its `PostReceive`.
 pub(super) struct Unexpected<M> {

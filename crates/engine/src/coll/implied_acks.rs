@@ -8,8 +8,8 @@ use shoal_plan::Step;
 use shoal_wire::{CollFrame, Fabric, Frame, Header, Signature};
 
 use super::executor::RunningPlan;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::IMPLIED_ACK_CALLS;
+use crate::base::limits::IMPLIED_ACK_CALLS;
+use crate::worker::PeerTable;
 
 /// What a small lane remembers of the calls that have succeeded on it.
 #[derive(Default)]

@@ -5,16 +5,14 @@
 //! first do. It keeps that for the next call, but of the lanes that hold much, only those that ran last. Unmapping
 //! leaves the segment's contents alone, so ranks need not agree on any of this.
 
-use std::collections::VecDeque;
 use std::io;
 
 use shoal_plan::Lane;
 use shoal_plan::limits::{SHARED_BYTES, staging_note_offset, staging_offset};
-use shoal_wire::{At, CommId, Fabric, Mapped, Staging, StagingClaim};
+use shoal_wire::{At, Fabric, Mapped, Staging, StagingClaim};
 
 use super::Collectives;
-use crate::Engine;
-use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
+use crate::base::limits::IDLE_LANE_BYTES;
 
 /// Two halves for each lane.
 pub(crate) const SEGMENT_BYTES: usize = 4 * SHARED_BYTES;
@@ -32,9 +30,9 @@ pub(super) struct LaneMemory<M> {
     pub last_claim: Option<StagingClaim>,
     scratch: Option<M>,
     scratch_bytes: usize,
-    /// How much of the scratch is in [`LargeLanes::scratch_bytes`].
+    /// How much of the scratch is in `LargeLanes::scratch_bytes`.
     counted_bytes: usize,
-    /// A call has needed over half of the scratch since [`Engine::take_unused_scratch`] last looked.
+    /// A call has needed over half of the scratch since [`Engine::take_unused_scratch`](crate::Engine::take_unused_scratch) last looked.
     is_scratch_used: bool,
 }
 
@@ -130,95 +128,6 @@ impl<M> LaneMemory<M> {
     }
 }
 
-/// The lanes that have ended a call with [much](LaneMemory::is_large) memory.
-#[derive(Default)]
-pub(crate) struct LargeLanes {
-    /// The lanes, most recently used first.
-    recent: VecDeque<(CommId, Lane)>,
-    /// How many of the first still have their memory.
-    mapped: usize,
-    /// How many the program seems to use in turn.
-    rotation: usize,
-    /// At least the private memory that these lanes have kept from calls that have ended.
-    pub(super) scratch_bytes: usize,
-}
-
-impl LargeLanes {
-    pub fn recent(&self) -> impl Iterator<Item = (CommId, Lane)> {
-        self.recent.iter().copied()
-    }
-
-    pub(super) fn note_use(&mut self, comm: CommId, lane: Lane) {
-        if let Some(index) = self.recent.iter().position(|&other| other == (comm, lane)) {
-            self.recent.remove(index);
-            self.mapped += usize::from(index >= self.mapped);
-            self.rotation = self.rotation.max(index + 1).min(ROTATING_LANES);
-        } else {
-            self.recent.truncate(self.mapped.max(ROTATING_LANES - 1));
-            self.mapped += 1;
-            self.rotation = self.rotation.saturating_sub(1);
-        }
-        self.recent.push_front((comm, lane));
-    }
-
-    /// The stalest lane that has its memory, if too many have. It then counts as having none.
-    #[inline(always)]
-    fn take_stale(&mut self) -> Option<(CommId, Lane)> {
-        (self.mapped > self.rotation.max(LARGE_LANES)).then(|| {
-            self.mapped -= 1;
-            self.recent[self.mapped]
-        })
-    }
-}
-
-impl<F: Fabric> Engine<F> {
-    /// The private memory that is kept only to be used again.
-    #[inline(always)]
-    pub fn idle_bytes(&self) -> usize {
-        self.worker.pinned_bytes() + self.worker.large_lanes.scratch_bytes
-    }
-
-    /// How many buffers for copies are kept only to be used again.
-    #[inline(always)]
-    pub fn pooled_buffers(&self) -> usize {
-        self.worker.pooled_buffers
-    }
-
-    /// Gives up those buffers. Nothing needs their contents.
-    #[cold]
-    pub fn take_pooled_buffers(&mut self) -> Vec<F::Region> {
-        self.worker.empty_pool()
-    }
-
-    /// Gives up the scratch that no call has needed since the last time. Nothing needs its contents.
-    #[cold]
-    pub fn take_unused_scratch(&mut self) -> Vec<F::Region> {
-        let (mut unused, mut kept_bytes) = (Vec::new(), 0);
-        for (comm, lane) in self.worker.large_lanes.recent() {
-            if let Some(comm) = self.comms.get_mut(&comm) {
-                kept_bytes += comm.collectives.review_scratch(lane, &mut unused);
-            }
-        }
-        self.worker.large_lanes.scratch_bytes = kept_bytes;
-        unused
-    }
-
-    /// Takes the memory from all but the latest of the large lanes.
-    #[inline(always)]
-    pub(crate) fn unmap_stale_lanes(&mut self) {
-        while let Some((comm, lane)) = self.worker.large_lanes.take_stale() {
-            self.unmap_lane(comm, lane);
-        }
-    }
-
-    #[cold]
-    fn unmap_lane(&mut self, comm: CommId, lane: Lane) {
-        if let Some(comm) = self.comms.get_mut(&comm) {
-            comm.collectives.unmap_lane(lane);
-        }
-    }
-}
-
 impl<F: Fabric> Collectives<F> {
     /// Adds a lane's scratch to `unused` if no call has needed it since the last time. Returns how much the lane keeps.
     pub fn review_scratch(&mut self, lane: Lane, unused: &mut Vec<F::Region>) -> usize {
@@ -243,28 +152,5 @@ impl<F: Fabric> Collectives<F> {
         if lane_queue.current.is_none() {
             lane_queue.memory = LaneMemory::default();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// How many lanes lose their memory while these communicators each make a call.
-    fn unmapped(lanes: &mut LargeLanes, comms: std::ops::Range<usize>) -> usize {
-        let call = |comm: usize| {
-            lanes.note_use(CommId::from_bits(comm as u64), Lane::Bulk);
-            std::iter::from_fn(|| lanes.take_stale()).count()
-        };
-        comms.map(call).sum()
-    }
-
-    #[test]
-    fn lanes_keep_their_memory_for_as_long_as_they_are_used_in_turn() {
-        let mut lanes = LargeLanes::default();
-        let turns = [(); 3].map(|()| unmapped(&mut lanes, 0..ROTATING_LANES));
-        assert_eq!(turns, [ROTATING_LANES - LARGE_LANES, 0, 0]);
-        unmapped(&mut lanes, 1000..2000);
-        assert_eq!(lanes.mapped, LARGE_LANES);
     }
 }

@@ -4,16 +4,12 @@
 //! all members have started it, so when call n + 2 starts here, everybody is done with call n, and its half is free
 //! without any acknowledgement.
 
-pub(crate) mod buffer_guard;
 mod executor;
 mod implied_acks;
 mod memory;
-pub(crate) mod observation;
 mod plans;
 mod receives;
 mod short_path;
-pub(crate) mod single_copy;
-mod upcall;
 mod vector;
 
 use std::collections::VecDeque;
@@ -22,21 +18,19 @@ use std::ops::Range;
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Rank, Space};
 use shoal_wire::{At, Cause, CommId, Fabric, Failure, Memory, Signature};
 
-use self::buffer_guard::BufferGuards;
 use self::executor::{Context, RunningPlan, Spaces, Unexpected};
 use self::implied_acks::ImpliedAcks;
 use self::memory::LaneMemory;
-pub(crate) use self::memory::{LargeLanes, SEGMENT_BYTES};
+pub(crate) use self::memory::SEGMENT_BYTES;
 use self::plans::Plans;
 pub(crate) use self::receives::Envelope;
 pub use self::short_path::Awaited;
-pub use self::upcall::{Operator, Upcall, UserFunction};
+pub(crate) use self::short_path::{ShortCall, Stop};
 use self::vector::VectorColl;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
+use crate::base::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
+use crate::base::{Outcome, Request};
 use crate::pacing::Stage;
-use crate::worker::Worker;
-use crate::{Observation, Outcome, Request};
+use crate::worker::{BufferGuards, Observation, Operator, PeerTable, Worker};
 
 pub(crate) type OperatorOf<F> = Operator<<F as Memory>::Operator, <F as Memory>::Region>;
 

@@ -10,10 +10,8 @@ use shoal_plan::{Call, Chooser};
 use shoal_wire::{Fabric, Signature};
 
 use super::executor::RunningPlan;
-use crate::Observation;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{CACHED_PLAN_BYTES, CACHED_PLANS};
-use crate::worker::Worker;
+use crate::base::limits::{CACHED_PLAN_BYTES, CACHED_PLANS};
+use crate::worker::{Observation, PeerTable, Worker};
 
 struct Kept<M> {
     call: Call,
@@ -184,7 +182,7 @@ mod tests {
     use shoal_wire::CommId;
 
     use super::*;
-    use crate::Group;
+    use crate::base::Group;
 
     /// 513 uneven nodes, with 3,591 ranks placed at random.
     fn scattered(rank: usize) -> PeerTable {

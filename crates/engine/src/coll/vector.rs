@@ -8,11 +8,10 @@ use shoal_plan::{Call, Collective, CountExchange, Layout};
 use shoal_wire::{At, Cause, Fabric, Failure};
 use zerocopy::IntoBytes;
 
+use super::Invocation;
 use super::executor::RunningPlan;
-use crate::Invocation;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, vector_plans};
-use crate::worker::Worker;
+use crate::base::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, vector_plans};
+use crate::worker::{PeerTable, Worker};
 
 /// What a kept plan holds for each count, about: the count itself, and where its block lies.
 const WORDS_PER_COUNT: usize = 4;

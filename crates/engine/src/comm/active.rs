@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use shoal_plan::Lane;
 use shoal_wire::{CommId, Fabric};
 
-use crate::comm::Comm;
-use crate::limits::{ACTIVE_COMMS, FRUITLESS_PASSES};
+use super::Comm;
+use crate::base::limits::{ACTIVE_COMMS, FRUITLESS_PASSES};
 use crate::worker::Worker;
 
 type Comms<F> = FxHashMap<CommId, Box<Comm<F>>>;

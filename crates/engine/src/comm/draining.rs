@@ -2,13 +2,13 @@
 //! way to wait for them.
 //!
 //! A request that has a match simply ends. One that has none is given up when its peer has departed, or at a
-//! [stalemate](crate::fault::stalemate).
+//! [stalemate](super::stalemate).
 
 use shoal_plan::Rank;
 use shoal_wire::{CommId, Fabric};
 
 use super::Comm;
-use crate::Request;
+use crate::base::Request;
 use crate::worker::Worker;
 
 impl<F: Fabric> Comm<F> {

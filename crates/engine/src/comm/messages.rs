@@ -6,11 +6,10 @@ use shoal_plan::Rank;
 use shoal_wire::{Buffer, BufferGuard, Cause, Envelope, Fabric, Failure, Tag};
 
 use super::Comm;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
-use crate::p2p::{Claim, Pattern, guard_of};
-use crate::worker::Worker;
-use crate::{Error, Request, SendMode};
+use crate::base::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
+use crate::base::{Error, Request};
+use crate::p2p::{Claim, Pattern, SendMode, guard_of};
+use crate::worker::{PeerTable, Worker};
 
 /// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
 /// probes is waiting too.

@@ -1,36 +1,60 @@
 //! One communicator: its state, its collectives, and the frames that arrive for it.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | [`messages`] | Starts sends, receives and probes |
+//! | [`window`] | Sends and serves one-sided commands |
+//! | [`active`] | Lists the communicators that have work |
+//! | [`error_state`] | Closes a communicator, ends its calls and announces its error |
+//! | [`stalled_waits`] | Fails waits for the unreachable, and asks the rest why they have not come |
+//! | [`departure`] | Proves that a departed member never entered a stalled collective |
+//! | [`stalemate`] | Proves that no request to or from a departed member can end |
+//! | [`given_up`] | Notes the peers whose messages may have been lost |
+//! | [`draining`] | Sees freed requests through when the process finalizes |
+//! | [`agreements`] | Queues agrees, shrinks and rebuilds |
+//! | [`repeats`] | Refuses a repeated agreement that might get another's result |
+//! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
+//! | [`creation`], [`intercomm_failure`] | Take part in calls that make other communicators, if those fail |
 
-pub(crate) mod active;
-pub(crate) mod create;
+mod active;
+mod agreements;
+mod creation;
+mod departure;
 mod draining;
-pub(crate) mod group;
+mod error_state;
+mod futility;
+mod given_up;
+mod intercomm_failure;
 mod messages;
-pub(crate) mod peer_table;
-pub(crate) mod shadow;
-pub(crate) mod standing;
-pub(crate) mod unmatched;
+mod repeats;
+mod stalemate;
+mod stalled_waits;
+mod window;
 
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
     At, Cause, CollFrame, CommId, Fabric, Failure, Frame, FromReceiver, FromSender, Header, Origin, Signature,
 };
 
+pub(crate) use self::active::ActiveComms;
 use self::active::Listing;
-use self::create::generations::Lapses;
-use self::create::intercomm_failure::Joining;
+pub(crate) use self::agreements::{Agreements, Call, Lateness, pending_create};
+use self::creation::Lapses;
+pub(crate) use self::creation::PendingCreate;
+use self::departure::Departure;
+use self::error_state::ErrorState;
+use self::intercomm_failure::Joining;
 pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
-use self::peer_table::{Payload, PeerTable};
-use crate::coll::{Collectives, Envelope, SEGMENT_BYTES};
-use crate::fault::Agreements;
-use crate::fault::departure::Departure;
-use crate::fault::error_state::ErrorState;
-use crate::fault::stalled_waits::Watch;
-use crate::limits::RAISED_ALLOWANCE_BYTES;
+pub(crate) use self::repeats::{has_no_quorum, out_of_step};
+use self::stalled_waits::Watch;
+pub(crate) use self::window::{OriginSide, Polling, Window, empty};
+pub use self::window::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
+use crate::base::Request;
+use crate::base::limits::RAISED_ALLOWANCE_BYTES;
+use crate::coll::{Collectives, Envelope, Invocation, SEGMENT_BYTES};
 use crate::p2p::{Incoming, Outgoing};
-use crate::rma::Window;
-use crate::worker::Worker;
-use crate::{Invocation, Request};
+use crate::worker::{Payload, PeerTable, Worker};
 
 /// How far this member is from being done with a communicator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +72,7 @@ pub(crate) struct Comm<F: Fabric> {
     pub collectives: Collectives<F>,
     pub incoming: Incoming<F::Region>,
     pub outgoing: Outgoing<F::Region>,
-    /// Set if this is the communicator of a [window](crate::rma).
+    /// Set if this is the communicator of a [window](window).
     pub window: Option<Box<Window<F::Region>>>,
     pub error_state: ErrorState,
     pub(crate) watch: Watch,
@@ -58,7 +82,7 @@ pub(crate) struct Comm<F: Fabric> {
     pub state: CommState,
     /// The calls that made it and might have failed for others: one, or one for each group of an intercommunicator.
     pub origins: Vec<Origin>,
-    /// Set if this is a [shadow communicator](crate::comm::shadow).
+    /// Set if this is a shadow communicator (`engine/shadow.rs`).
     pub parent: Option<CommId>,
     /// For a window or a file, which no program can revoke: the communicator that it was made from.
     pub revoked_with: Option<CommId>,

@@ -6,8 +6,7 @@
 
 use shoal_wire::{At, Buffer, BufferGuard, Fabric, join_checksums};
 
-use crate::comm::peer_table::Payload;
-use crate::worker::Worker;
+use crate::worker::{Payload, Worker};
 
 /// The checksums so far of a message's head, if it has one, and of the rest. Either may arrive first.
 #[derive(Clone, Copy, Default)]

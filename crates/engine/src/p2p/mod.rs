@@ -30,7 +30,7 @@ pub(crate) use self::buffer_guard::{guard_of, guard_of_parts};
 pub use self::receive::Claim;
 pub(crate) use self::receive::{Incoming, Pattern};
 pub(crate) use self::send::Outgoing;
-use crate::limits::{ALLOWANCE_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES, UNEXPECTED_BYTES};
+use crate::base::limits::{ALLOWANCE_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES, UNEXPECTED_BYTES};
 use crate::worker::footprint;
 
 /// What a message adds to [`Worker::messages_sent`](crate::worker::Worker::messages_sent). Those that make

@@ -31,14 +31,13 @@ use shoal_wire::{
 };
 
 use super::buffer_guard::Sums;
-use crate::comm::peer_table::{Payload, PeerTable};
-use crate::limits::{
+use crate::base::limits::{
     FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
     NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES, TENTATIVE_FETCH_BYTES,
     TENTATIVE_FETCH_PASSES,
 };
-use crate::worker::Worker;
-use crate::{Error, Outcome, Request};
+use crate::base::{Error, Outcome, Request};
+use crate::worker::{Payload, PeerTable, Worker};
 
 /// The size of all but the last fragment of a message to or from `peer`.
 pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {

@@ -6,9 +6,9 @@ use std::time::Duration;
 pub trait Control {
     /// The time since some fixed instant.
     fn now(&self) -> Duration;
-    /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
+    /// Replaces this process's report to its node's agent, and wakes that.
     fn publish_report(&mut self, bytes: &[u8]);
-    /// Takes the [address](crate::Newcomer::address) of a node that has joined the running job. It may be told again.
+    /// Takes the address of a node that has joined the running job. It may be told again.
     fn introduce(&mut self, node: shoal_plan::Node, address: &[u8]);
     /// Whether a thread other than the caller might yet send this process a message. It may be slow.
     fn has_other_callers(&self) -> bool;

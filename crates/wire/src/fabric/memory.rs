@@ -72,6 +72,6 @@ pub trait Memory {
     fn is_scattered(&self, memory: &Self::Region) -> bool;
     /// Whether memory is known to have no bytes.
     fn is_empty(&self, memory: &Self::Region) -> bool;
-    /// Makes up to `bytes` of `buffer` equal to the `copy` that [`Engine::move_onto_copies`](crate::Engine::move_onto_copies) was given for it.
+    /// Makes up to `bytes` of `buffer` equal to the `copy` that `Engine::move_onto_copies` was given for it.
     fn copy_back(&mut self, copy: &Self::Region, buffer: &Self::Region, bytes: usize);
 }

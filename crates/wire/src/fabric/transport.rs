@@ -47,7 +47,7 @@ pub enum Event<M> {
         /// Whether they do get there, but damaged.
         is_damaged: bool,
     },
-    /// The node's [agent](crate::Agent) has published a new view. Any [`Sources`] find it.
+    /// The node's agent has published a new view. Any [`Sources`] find it.
     View(Vec<u8>),
 }
 
@@ -114,7 +114,7 @@ pub trait Transport<M> {
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
     /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot
-    /// [falls silent](crate::Agent::set_cut_off). It is called at each beat while this process waits or is waited for.
+    /// falls silent. It is called at each beat while this process waits or is waited for.
     fn check_reach(&mut self);
     /// Tests the links to `peers`, which stalled waits need though no data may be crossing them. Returns those that no path has
     /// served for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT). It is called at each beat, and forgets the peers that are left out.

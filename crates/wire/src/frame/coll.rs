@@ -14,7 +14,7 @@ pub enum CollFrame {
     Changed,
     /// Where the communicator's shared memory is, from its first rank on the node.
     SharedSegment { key: u64 },
-    /// Asks for the start of these bytes of an [exposed buffer](crate::coll::single_copy) that could not be read. It goes on its call's lane.
+    /// Asks for the start of these bytes of an exposed buffer that could not be read. It goes on its call's lane.
     Fetch { fallback: u64, offset: usize, bytes: usize },
     /// Brings the bytes that a `Fetch` asked for.
     Fetched { fallback: u64 },

@@ -4,9 +4,9 @@ use super::Encoded;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultFrame {
-    /// A [stall query](crate::fault::Overflow) for which the agents have no room, or the news that it holds no longer.
+    /// A stall query for which the agents have no room, or the news that it holds no longer.
     StallQuery { holds: bool },
-    /// An [answer](crate::fault::Answer) to a stall query.
+    /// An answer to a stall query.
     Answer,
 }
 

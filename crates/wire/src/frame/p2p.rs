@@ -12,7 +12,7 @@ pub enum FromSender {
     Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
     /// An RTS sent in order, whose head is the next frame.
     RtsWithHead { number: u64, tag: Tag, bytes: usize },
-    /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of the message of an RTS, which its fragments then leave out.
+    /// The first `HEAD_BYTES` of the message of an RTS, which its fragments then leave out.
     Head { number: u64 },
     /// The data of the next RTS can be read by a single copy.
     ExposedBuffer(ExposedBuffer, Option<BufferGuard>),

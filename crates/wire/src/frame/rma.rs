@@ -1,4 +1,4 @@
-//! The frames of [one-sided calls](crate::rma).
+//! The frames of one-sided calls.
 
 use super::Encoded;
 

@@ -10,9 +10,8 @@ use shoal_wire::{Fabric, FromReceiver, Tag};
 
 use super::rank_set::{locate, lowest};
 use super::{Incoming, Pattern};
-use crate::comm::peer_table::PeerTable;
-use crate::limits::ENVELOPE_BYTES;
-use crate::worker::Worker;
+use crate::base::limits::ENVELOPE_BYTES;
+use crate::worker::{PeerTable, Worker};
 
 /// For each tag, a bitmap of the holders that have been asked for it and have not answered. No word is empty.
 #[derive(Default)]

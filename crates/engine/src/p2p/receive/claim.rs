@@ -2,12 +2,12 @@
 
 use shoal_wire::{Buffer, Envelope, Fabric, Frame, FromReceiver, Tag};
 
+use super::posted_queue::Posted;
 use super::unexpected_queue::Key;
 use super::unexpected_store::UnexpectedStore;
-use super::{Incoming, Pattern, Posted};
-use crate::Request;
-use crate::comm::peer_table::PeerTable;
-use crate::worker::Worker;
+use super::{Incoming, Pattern};
+use crate::base::Request;
+use crate::worker::{PeerTable, Worker};
 
 /// A message that a probe has matched, and that has no receive buffer yet: an `MPI_Message`.
 #[derive(Clone, Copy, Debug)]

@@ -7,12 +7,11 @@ use shoal_plan::Rank;
 use shoal_wire::{Fabric, FromReceiver};
 
 use super::{Inbox, Incoming, Pattern};
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{
+use crate::base::limits::{
     DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN,
     SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
-use crate::worker::Worker;
+use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Incoming<M> {
     /// Takes note that `bytes` of a sender's credit is no longer in use.

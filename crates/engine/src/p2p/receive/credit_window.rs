@@ -8,9 +8,8 @@ use std::time::Duration;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{Fabric, Frame, FromReceiver};
 
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{WINDOW_SENDERS, WINDOW_TIMEOUT};
-use crate::worker::Worker;
+use crate::base::limits::{WINDOW_SENDERS, WINDOW_TIMEOUT};
+use crate::worker::{PeerTable, Worker};
 
 /// The senders for whom a frame was queued, and when.
 #[derive(Default)]

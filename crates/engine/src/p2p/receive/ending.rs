@@ -4,9 +4,8 @@ use shoal_plan::Rank;
 use shoal_wire::{Fabric, Failure};
 
 use super::{Incoming, Pattern};
-use crate::comm::peer_table::PeerTable;
-use crate::worker::Worker;
-use crate::{Outcome, Request};
+use crate::base::{Outcome, Request};
+use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Incoming<M> {
     /// Cancels a receive, unless it has been matched.

@@ -3,8 +3,8 @@
 //! A halo's messages come in any order. So a receive that is taken leaves a hole, and no other has to move.
 
 use super::posted_queue::Posted;
-use crate::Request;
-use crate::limits::SKIPPED_RECEIVES;
+use crate::base::Request;
+use crate::base::limits::SKIPPED_RECEIVES;
 
 pub(super) struct Line<M> {
     /// Each place has the serial number of the request whose receive is or was there.

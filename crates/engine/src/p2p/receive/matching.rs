@@ -3,12 +3,12 @@
 use shoal_plan::Rank;
 use shoal_wire::{At, Buffer, Envelope, Fabric, Tag};
 
+use super::posted_queue::Posted;
 use super::unexpected_queue::Key;
-use super::{Incoming, Pattern, Posted};
-use crate::Outcome;
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
-use crate::worker::Worker;
+use super::{Incoming, Pattern};
+use crate::base::Outcome;
+use crate::base::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
+use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.

@@ -33,13 +33,12 @@ use self::unexpected_store::UnexpectedStore;
 use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
-use crate::comm::peer_table::{Payload, PeerTable};
-use crate::limits::{
+use crate::base::limits::{
     DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
     RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
-use crate::worker::Worker;
-use crate::{Outcome, Request};
+use crate::base::{Outcome, Request};
+use crate::worker::{Payload, PeerTable, Worker};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

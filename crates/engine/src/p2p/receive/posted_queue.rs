@@ -12,8 +12,8 @@ use shoal_wire::{Buffer, Envelope, FIRST_OWN_TAG, Tag, matched_part};
 
 use super::Pattern;
 use super::line::Line;
-use crate::Request;
-use crate::limits::SKIPPED_RECEIVES;
+use crate::base::Request;
+use crate::base::limits::SKIPPED_RECEIVES;
 
 pub(super) struct Posted<M> {
     pub request: Request,
@@ -210,7 +210,7 @@ mod tests {
     use shoal_wire::CommId;
 
     use super::*;
-    use crate::request::Requests;
+    use crate::base::Requests;
 
     #[test]
     fn a_message_gets_the_oldest_receive_that_it_matches_whether_or_not_that_is_filed() {

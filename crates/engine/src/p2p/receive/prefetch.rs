@@ -12,10 +12,9 @@ use shoal_wire::{Fabric, Frame, FromReceiver, Tag};
 use super::Incoming;
 use super::unexpected_queue::Key;
 use super::unexpected_store::Unexpected;
-use crate::comm::peer_table::{Payload, PeerTable};
-use crate::limits::{PREFETCH_REACH, PREFETCH_STRIDE, PREFETCHED_BYTES, SHORT_RENDEZVOUS_BYTES};
+use crate::base::limits::{PREFETCH_REACH, PREFETCH_STRIDE, PREFETCHED_BYTES, SHORT_RENDEZVOUS_BYTES};
 use crate::p2p::eager_cost_bytes;
-use crate::worker::Worker;
+use crate::worker::{Payload, PeerTable, Worker};
 
 /// The unexpected messages whose data has been asked for, and the memory that they may take.
 #[derive(Default)]

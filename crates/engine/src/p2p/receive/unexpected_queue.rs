@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use shoal_plan::Rank;
 
-use crate::limits::{BLOCK_HOLES, LOOSE_MESSAGES};
+use crate::base::limits::{BLOCK_HOLES, LOOSE_MESSAGES};
 
 /// A message's sender and number.
 pub(super) type Key = (Rank, u64);

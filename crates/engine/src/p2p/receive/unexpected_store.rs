@@ -11,7 +11,9 @@ use shoal_wire::{At, Buffer, Envelope, Fabric, Tag, matched_part};
 use super::prefetch::Prefetches;
 use super::unexpected_queue::{Key, Shareable, UnexpectedQueue};
 use super::{Arrival, Data};
-use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES};
+use crate::base::limits::{
+    CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES,
+};
 use crate::p2p::eager_cost_bytes;
 use crate::worker::Worker;
 

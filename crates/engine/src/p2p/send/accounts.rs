@@ -6,8 +6,7 @@ use shoal_wire::limits::OPEN_ENTRIES;
 use shoal_wire::{Fabric, PeerMap};
 
 use super::{Outbox, Outgoing};
-use crate::comm::peer_table::PeerTable;
-use crate::worker::Worker;
+use crate::worker::{PeerTable, Worker};
 
 /// All that an outbox with no message has to remember.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

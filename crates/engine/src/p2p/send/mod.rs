@@ -12,17 +12,16 @@ use shoal_wire::{
     At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Tag, matched_part,
 };
 
+use super::buffer_guard::guard_of;
 use super::rendezvous::fragment_bytes;
-use super::{SendMode, eager_cost_bytes, first_allowance_bytes, guard_of, weight};
-use crate::comm::peer_table::{Payload, PeerTable};
-use crate::limits::{
+use super::{SendMode, eager_cost_bytes, first_allowance_bytes, weight};
+use crate::base::limits::{
     EAGER_BYTES, ENCLOSED_BYTES, ENCLOSING_RANKS, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES,
     HEAD_BYTES, NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
     SPARING_ALLOWANCE_BYTES,
 };
-use crate::request::Requests;
-use crate::worker::Worker;
-use crate::{Lifetime, Outcome, Request};
+use crate::base::{Outcome, Request, Requests};
+use crate::worker::{Lifetime, Payload, PeerTable, Worker};
 
 struct Message<M> {
     number: u64,

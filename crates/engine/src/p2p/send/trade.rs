@@ -8,10 +8,10 @@ use shoal_plan::Rank;
 use shoal_wire::{At, Buffer, BufferGuard, Fabric, Frame, FromSender, Tag};
 
 use super::{Message, Outgoing};
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, TRADE_ABSTENTIONS, TRADED_BYTES};
-use crate::worker::Worker;
-use crate::{Request, SendMode};
+use crate::base::Request;
+use crate::base::limits::{EAGER_BYTES, ENVELOPE_BYTES, TRADE_ABSTENTIONS, TRADED_BYTES};
+use crate::p2p::SendMode;
+use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Outgoing<M> {
     /// Whether a message of this size may be traded. If only an abstention rules it out, that abstention is used up.

@@ -1,0 +1,341 @@
+//! The worker, as in UCX: the state that all the communicators of one process share.
+
+mod buffer_guard;
+mod health;
+mod in_place;
+mod large_lanes;
+mod observation;
+pub(crate) mod peer_table;
+mod pool;
+mod single_copy;
+pub(crate) mod upcall;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_agent::control::{ErrorBroadcast, Report, SortedIndex, View, encode};
+use shoal_plan::{Lane, Node, Rank};
+use shoal_wire::{At, CommId, Event, Fabric, Header, Process, RangeSet};
+
+pub(crate) use self::buffer_guard::{BufferGuards, Excerpt};
+pub(crate) use self::health::{
+    Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Joined, Manner, Outages,
+    Retraction, Subject,
+};
+use self::health::{DeadlockProbes, MessageDeadlines, Revocations};
+use self::in_place::InPlace;
+pub(crate) use self::in_place::Lifetime;
+use self::large_lanes::LargeLanes;
+pub use self::observation::Observation;
+pub(crate) use self::peer_table::{FrameCounts, Payload, PeerTable};
+pub(crate) use self::pool::footprint;
+use self::single_copy::SingleCopy;
+pub(crate) use self::single_copy::{Reading, SingleCopyReader};
+pub use self::upcall::{Operator, Upcall, UserFunction};
+use crate::base::limits::{ABSENCE, LONGEST_GAP, REPORTED_ERRORS};
+use crate::base::{Group, JobConfig, Request, Requests};
+use crate::pacing::Pacing;
+
+/// Something that the process must do whether or not the caller is in the library.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AsyncEvent {
+    /// Print this.
+    Warning(String),
+    /// Another process has aborted the job, so this one must exit.
+    Abort {
+        /// The exit status.
+        code: i32,
+        /// Most of the job may have gone on without both, so the launcher must not be told.
+        is_in_doubt: bool,
+    },
+    /// This idle spare will not be needed.
+    Dismissed,
+}
+
+/// What the communicators of a process share: the fabric, the requests, the clock and the news of failures.
+pub(crate) struct Worker<F: Fabric> {
+    pub fabric: F,
+    pub config: JobConfig,
+    /// All the job's processes, in order.
+    pub everybody: Arc<Group>,
+    /// The processes of this node, if they follow each other.
+    node_run: Option<Range<Process>>,
+    pub requests: Requests,
+    pub single_copy: SingleCopy<F::Region>,
+    pub large_lanes: LargeLanes,
+    /// The upcalls that wait for a calling thread.
+    pub upcalls: VecDeque<Arc<Upcall<F::Region>>>,
+    pub async_events: VecDeque<AsyncEvent>,
+    /// The create queries and forecasts that have arrived in this pass, each with its communicator and sender.
+    pub create_queries: Vec<(CommId, Rank, Answer)>,
+    /// Events for the profiler. `None` unless it is on.
+    pub observations: Option<VecDeque<Observation>>,
+    pub failed: FxHashMap<Process, Fate>,
+    /// The agent's latest view.
+    pub view: View,
+    pub report: Report,
+    /// The report as the agent last got it.
+    published: Report,
+    /// The errors that this process has found, and that the view does not show yet.
+    pub unreported_errors: Vec<ErrorBroadcast>,
+    pub revocations: Revocations,
+    pub message_deadlines: MessageDeadlines,
+    pub deadlock_probes: DeadlockProbes,
+    /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
+    /// for.
+    pub was_away: bool,
+    /// Whether the job began with timeouts. Without them it admits nobody, but a suspension does not change that.
+    pub admits_newcomers: bool,
+    /// How many processes are known to have been left out, and the fabric's time when the latest became known.
+    pub evictions: usize,
+    pub evicted_at: Duration,
+    /// Whether any member of any communicator is known to have nothing more to say. Until then no wait is hopeless.
+    pub anybody_spent: bool,
+    /// The processes whose leaving has closed a communicator, and that have been in no new one since.
+    pub departed_members: Vec<Process>,
+    /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
+    pub summoned: RangeSet,
+    /// How many of this process's shrinks and rebuilds have succeeded.
+    pub recoveries: u64,
+    pub outages: Outages,
+    /// Whether a communicator has been closed or revoked, and its shadows or its parent have yet to hear.
+    pub has_new_comm_error: bool,
+    /// Whether the frame that is being handled was a message that no receive waited for.
+    pub has_unexpected_message: bool,
+    /// The messages that this process has sent to others and not cancelled.
+    pub messages_sent: i64,
+    /// Those from others that its receives have matched.
+    pub messages_received: i64,
+    pub is_finalizing: bool,
+    /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
+    pub is_guarding: bool,
+    /// The collective that has just started, if its guards have been deferred.
+    pub unguarded: Option<(CommId, Request)>,
+    pub pacing: Pacing,
+    pub in_place: InPlace<F::Region>,
+    /// Whether a probe has lately looked in vain for a message that may come from another node.
+    pub is_seeking_afar: bool,
+    /// How many windows this process serves commands for, and how many of those have members on other nodes.
+    pub served_windows: usize,
+    pub remote_windows: usize,
+    /// What the process has sent to itself.
+    pub loopback: VecDeque<Event<F::Region>>,
+    /// Stands in for a buffer that a call does not have.
+    pub nothing: F::Region,
+    /// What is held for standard sends that have completed but not left.
+    pub buffered_bytes: usize,
+    /// How many buffered sends are for other nodes. No request stands for them, but their receivers may be waiting.
+    pub buffered_remote: usize,
+    /// How many buffered sends were copied when the buffer was already over its limit.
+    pub overdrafts: usize,
+    /// The time for which this process is known to have been running. All timeouts use it, so that waking
+    /// from a suspension blames nobody.
+    pub clock: Duration,
+    read_at: Duration,
+    /// Idle buffers, by the logarithm of their size.
+    pool: Vec<Vec<F::Region>>,
+    pooled_bytes: usize,
+    pub pooled_buffers: usize,
+    /// An uncached copy has been made since the last fence.
+    needs_store_fence: bool,
+}
+
+impl<F: Fabric> Worker<F> {
+    pub fn new(mut fabric: F, mut config: JobConfig, everybody: Arc<Group>) -> Self {
+        config.machine.node_ranks = everybody.layout().most_locals();
+        let (layout, node) = (everybody.layout(), everybody.layout().node_of(config.me));
+        let run = layout.rank_at(node, 0)..layout.rank_at(node, layout.locals(node) - 1) + 1;
+        Self {
+            admits_newcomers: config.timeouts,
+            node_run: (run.len() == layout.locals(node)).then_some(run),
+            nothing: fabric.allocate(0),
+            read_at: fabric.now(),
+            fabric,
+            config,
+            everybody,
+            requests: Requests::default(),
+            single_copy: SingleCopy::new(),
+            large_lanes: LargeLanes::default(),
+            upcalls: VecDeque::new(),
+            async_events: VecDeque::new(),
+            create_queries: Vec::new(),
+            observations: None,
+            failed: FxHashMap::default(),
+            view: View::default(),
+            report: Report::default(),
+            published: Report::default(),
+            unreported_errors: Vec::new(),
+            revocations: Revocations::default(),
+            message_deadlines: MessageDeadlines::default(),
+            deadlock_probes: DeadlockProbes::default(),
+            was_away: false,
+            evictions: 0,
+            evicted_at: Duration::ZERO,
+            anybody_spent: false,
+            departed_members: Vec::new(),
+            summoned: RangeSet::EMPTY,
+            recoveries: 0,
+            outages: Outages::default(),
+            has_new_comm_error: false,
+            has_unexpected_message: false,
+            messages_sent: 0,
+            messages_received: 0,
+            is_finalizing: false,
+            is_guarding: false,
+            unguarded: None,
+            pacing: Pacing::default(),
+            in_place: InPlace::default(),
+            is_seeking_afar: false,
+            served_windows: 0,
+            remote_windows: 0,
+            loopback: VecDeque::new(),
+            buffered_bytes: 0,
+            buffered_remote: 0,
+            overdrafts: 0,
+            clock: Duration::ZERO,
+            pool: vec![Vec::new(); usize::BITS as usize],
+            pooled_bytes: 0,
+            pooled_buffers: 0,
+            needs_store_fence: false,
+        }
+    }
+
+    pub fn read_clock(&mut self) {
+        let now = self.fabric.now();
+        let gap = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
+        self.clock += gap.min(LONGEST_GAP);
+        self.was_away |= gap >= ABSENCE;
+    }
+
+    /// Whether `limit` has run out since `start`.
+    pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
+        self.config.timeouts && self.clock >= start.saturating_add(limit)
+    }
+
+    pub fn warn_of_lateness(&mut self, group: &Group, rank: Rank, call: &str, waited: Duration) {
+        let (node, seconds) =
+            (&self.config.node_names[self.config.nodes.at(group.process(rank))], waited.as_secs());
+        let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
+        self.async_events.push_back(AsyncEvent::Warning(warning));
+    }
+
+    #[inline(always)]
+    pub fn is_remote(&self, process: Process) -> bool {
+        match &self.node_run {
+            Some(run) => !run.contains(&process),
+            None => self.config.nodes.at(process) != self.config.nodes.at(self.config.me),
+        }
+    }
+
+    pub fn node_of(&self, process: Process) -> Node {
+        self.everybody.layout().node_of(process)
+    }
+
+    pub fn sorted_index(&self, process: Process) -> SortedIndex {
+        self.everybody.layout().sorted_rank_of(process)
+    }
+
+    pub fn sorted_indices_on(&self, node: Node) -> Range<SortedIndex> {
+        let layout = self.everybody.layout();
+        layout.first_sorted_rank(node)..layout.first_sorted_rank(node) + layout.locals(node)
+    }
+
+    pub fn processes(&self, sorted_indices: &RangeSet) -> Vec<Process> {
+        let layout = self.everybody.layout();
+        sorted_indices.below(layout.size()).map(|sorted_index| layout.rank_at_sorted(sorted_index)).collect()
+    }
+
+    /// Hands the agent the report, if that has changed.
+    pub fn publish_report(&mut self) {
+        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
+        self.report.recovered = self.report.recovered.without(&self.view.failure_log.recovered);
+        if self.report != self.published {
+            self.published.clone_from(&self.report);
+            self.fabric.publish_report(&encode(&self.report));
+        }
+    }
+
+    /// Publishes the report, and has the view say when the agent has read it.
+    pub fn request_receipt(&mut self) {
+        self.report.receipt = self.report.receipt.wrapping_add(1);
+        self.publish_report();
+    }
+
+    /// Sends a frame to another process, with checksums if it crosses the network. The payload is summed
+    /// unless the header has its checksum.
+    #[inline(always)]
+    pub fn send_frame(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        mut header: Header,
+        payload: At<F::Region>,
+        lifetime: Lifetime<F::Region>,
+    ) {
+        if !self.is_remote(to) {
+            return self.fabric.send(to, lane, &header, payload);
+        }
+        // Pack fragmented data once, or the checksum and the socket would each pack it.
+        let bytes = header.length();
+        self.pacing.note_sent(bytes);
+        let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
+        let (payload, lifetime) =
+            packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
+        if bytes > 0 && header.payload_checksum == 0 {
+            header.payload_checksum = self.fabric.checksum(payload, bytes);
+        }
+        let header = header.with_checksum();
+        match lifetime {
+            Lifetime::Call => self.fabric.send(to, lane, &header, payload),
+            Lifetime::Request(request, source) => {
+                self.send_in_place(request, (to, lane), &header, payload, source)
+            }
+        }
+        if let Some(packed) = packed {
+            self.recycle(packed);
+        }
+    }
+
+    /// Sends a frame from a copy. A store between its checksum and its sending would otherwise look like a damaged link.
+    #[inline(never)]
+    pub fn send_snapshot(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        mut header: Header,
+        payload: At<F::Region>,
+        bytes: usize,
+    ) {
+        let copy = self.spare_buffer(bytes);
+        header.payload_checksum =
+            self.fabric.copy_and_checksum(0, payload, At(&copy.memory, 0), bytes, false);
+        self.send_frame(to, lane, header, At(&copy.memory, 0), Lifetime::Call);
+        self.recycle(copy);
+    }
+
+    /// A copy that others may not see until [`store_fence`](Self::store_fence).
+    #[inline]
+    pub fn copy_uncached(&mut self, from: At<F::Region>, to: At<F::Region>, bytes: usize) {
+        self.needs_store_fence = true;
+        self.fabric.copy_uncached(from, to, bytes);
+    }
+
+    /// Publishes the uncached copies, if there have been any.
+    #[inline(always)]
+    pub fn store_fence(&mut self) {
+        if std::mem::take(&mut self.needs_store_fence) {
+            self.fabric.store_fence();
+        }
+    }
+
+    /// An empty range need not lie inside its memory.
+    #[inline(always)]
+    pub fn copy(&mut self, from: At<F::Region>, to: At<F::Region>, bytes: usize) {
+        if bytes > 0 {
+            self.fabric.copy(from, to, bytes);
+        }
+    }
+}
