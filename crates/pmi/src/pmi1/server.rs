@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 
 use super::Loss;
 use super::line::Line;
+use super::mapping::MAPPING_KEY;
 use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
 /// What the launcher must do about a request.
@@ -68,6 +69,7 @@ pub struct Server {
     size: usize,
     store: BTreeMap<String, String>,
     news: Vec<(String, String)>,
+    serves_other_library: bool,
 }
 
 impl Server {
@@ -80,7 +82,7 @@ impl Server {
 
     /// A server for a job of `size` ranks, whose store has a name of one word.
     pub fn new(name: String, size: usize) -> Self {
-        Self { name, size, store: BTreeMap::new(), news: Vec::new() }
+        Self { name, size, store: BTreeMap::new(), news: Vec::new(), serves_other_library: false }
     }
 
     /// The reply to [`Action::Init`] that turns a rank away.
@@ -111,12 +113,19 @@ impl Server {
         std::mem::take(&mut self.news)
     }
 
+    /// Whether a rank has named a key that is not Shoal's. In every release, those that it puts begin with `shoal-`.
+    pub fn serves_other_library(&self) -> bool {
+        self.serves_other_library
+    }
+
     /// Stores pairs that were put elsewhere.
     pub fn learn(&mut self, pairs: Vec<(String, String)>) {
         self.store.extend(pairs);
     }
 
     fn answer(&mut self, request: &Line) -> Option<Action> {
+        let is_other = |key: &str| !key.starts_with("shoal-") && key != MAPPING_KEY;
+        self.serves_other_library |= request.field("key").is_some_and(is_other);
         let reply = match request.command() {
             "init" => return Some(Action::Init),
             "get_appnum" => return Some(Action::Program),
