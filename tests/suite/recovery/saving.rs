@@ -1,4 +1,4 @@
-//! However a job ends, its latest confirmed checkpoint is on disk. The model is saving.c, of which only step 10 is ever due.
+//! However a job ends, its latest confirmed checkpoint is on disk. The model is confirmed.c, of which only step 10 is ever due.
 
 use rustix::process::Signal;
 use shoal_tests::{Job, Program};
@@ -10,7 +10,9 @@ fn model(site: &Site, settings: &str) -> Job {
 }
 
 fn model_on(layout: &str, site: &Site, settings: &str) -> Job {
-    site.job(settings, &Program::test("saving"), "loop").env("SHOAL_CHECKPOINT_INTERVAL", "1h").layout(layout)
+    site.job(settings, &Program::test("confirmed"), "loop")
+        .env("SHOAL_CHECKPOINT_INTERVAL", "1h")
+        .layout(layout)
 }
 
 #[track_caller]
@@ -56,7 +58,7 @@ fn a_sync_puts_the_last_commit_on_disk_or_fails() {
     model(&site, "ENDING=sync").start("ready").end_with(Signal::KILL);
     assert_next_job_starts_from(&site, "on", "30");
 
-    let run = Program::test("saving").job("loop").env("ENDING", "sync").layout("2x1").run();
+    let run = Program::test("confirmed").job("loop").env("ENDING", "sync").layout("2x1").run();
     assert_failed(&run, "the class is MPI_ERR_IO");
     assert!(run.stderr.contains("without SHOAL_CHECKPOINT_DIR"), "{run}");
 }
@@ -79,7 +81,7 @@ fn a_result_that_is_lost_under_another_launcher_costs_no_checkpoint() {
     let (site, cluster) = (Site::new(), shoal_tests::repository().join("tests/slurm/cluster.sh"));
     let job = format!(
         "env SHOAL_CHECKPOINT_DIR=saved srun --mpi=pmi2 {}",
-        Program::test("saving").path().display()
+        Program::test("confirmed").path().display()
     );
     site.shell(&format!("{} salloc --quiet -n 4 {job} loop > /dev/full; :", cluster.display()));
     assert_next_job_starts_from(&site, "finished", "50");

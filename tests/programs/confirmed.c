@@ -1,0 +1,51 @@
+/* Commits and confirms every 10 steps. In the environment:
+ *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit; "return" ends the loop;
+ *           "sync" has the last commit written, and then idles
+ */
+#include "check.h"
+
+#include <signal.h>
+
+static bool ends_by(const char *way) {
+    return getenv("ENDING") && strcmp(getenv("ENDING"), way) == 0;
+}
+
+static int model(void *unused) {
+    static char field[100000];
+    int step = 0;
+    (void)unused;
+    fill(field, sizeof field, mix(rank, step));
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    MPIX_Checkpoint_protect("field", field, sizeof field, MPI_BYTE);
+    CHECK(is_filled(field, sizeof field, mix(rank, step)), "the field is not that of step %d", step);
+    if (rank == 0)
+        printf("from %d\n", step);
+    while (step < 50) {
+        fill(field, sizeof field, mix(rank, ++step));
+        if (step % 10 == 0)
+            MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+        MPI_Barrier(WORLD);
+        if (step != 35)
+            continue;
+        if (ends_by("return"))
+            break;
+        if (ends_by("sync")) {
+            int code = MPIX_Checkpoint_sync();
+            CHECK(code == MPI_SUCCESS, "the class is %s", class_of(code) == MPI_ERR_IO ? "MPI_ERR_IO" : "another");
+            MPI_Barrier(WORLD);
+        }
+        if (rank == 0 && getenv("ENDING"))
+            puts("ready"), fflush(stdout);
+        while (getenv("ENDING"))
+            usleep(1000), MPI_Barrier(WORLD);
+    }
+    return MPI_SUCCESS;
+}
+
+static void loop(void) {
+    MPIX_Run_resilient(model, NULL);
+}
+
+int main(int argc, char **argv) {
+    return run_case(argc, argv, (Case[]){CASE(loop)}, 1);
+}
