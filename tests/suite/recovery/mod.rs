@@ -8,6 +8,7 @@ pub mod long {
     mod moved_arrays;
     mod resilient_loop;
     mod rollback;
+    mod saving;
     mod spare_identity;
     pub mod spares;
     mod streams;
