@@ -12,7 +12,7 @@ Both were run: they saved the same values at step 5, and after the same restore 
 It misses a block that `malloc` does not offer, above all one that has been allocated again. That is live memory at the protected address, just as in a valid model.
 Standing in for `free` would not close the gap, since a model that rotates its time levels by `move_alloc` frees nothing.
 
-**`matmul`.** A later tester found that gfortran 12 and 14 move the array in `level = matmul(layers, weights)`, against the standard. That was wrong after a fault, and [is now refused](../../tests/known/matmul_moves_a_protected_array) even without one.
+**`matmul`.** A later tester found that gfortran 12 and 14 move the array in `level = matmul(layers, weights)`, against the standard. That was wrong after a fault, and is now refused even without one, unless the array is [followed](../moving-arrays.md).
 `-finline-matmul-limit=0` avoids it, but `mpifort` does not add that, since it changes the results of programs that have no checkpoints: 236 of 400 elements in one product (measured).
 
 **Tests.** [swapped_protected_arrays_restore_wrongly](../../tests/known/swapped_protected_arrays_restore_wrongly) and

@@ -98,8 +98,8 @@ def _references(**arguments: Any) -> int:
 
 
 def _scopes(frame: FrameType | None) -> Iterator[Any]:
-    """The variables of the calls in progress, and the attributes and entries of what those hold."""
-    while frame:
+    """The variables of the model's calls in progress, and the attributes and entries of what those hold."""
+    while frame and frame.f_globals is not globals():
         for scope in (frame.f_locals, frame.f_globals):
             yield scope
             for value in list(scope.values()):
