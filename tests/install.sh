@@ -1,5 +1,5 @@
 #!/bin/sh
-# install.sh [TARGET...]: installs the Debian packages that these targets of the Makefile need, unless they are there.
+# install.sh [TARGET...]: installs the Debian packages that these targets of the Makefile, or trials of tests/run, need, unless they are there.
 # The default is those that CI runs. Nothing needs configuring.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
@@ -24,21 +24,21 @@ for target; do
             need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables
             # Slurm's plugin loads it by its name for linking. It brings hwloc.
             pkg-config --exists pmix 2> /dev/null || missing="$missing libpmix-dev" ;;
-        rdma-tests)
+        rdma)
             need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 nft:nftables fi_info:libfabric-bin
             [ -e /usr/share/doc/busybox-static ] || missing="$missing busybox-static"
             [ -e /etc/libibverbs.d/rxe.driver ] || missing="$missing ibverbs-providers" ;;
         deb) need dh:debhelper dpkg-buildpackage:build-essential ;;
-        package-tests) need modulecmd:environment-modules strace:strace gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf ;;
+        packages) need modulecmd:environment-modules strace:strace gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf ;;
         lint) need shellcheck:shellcheck ;;
         known-issues)
             need bindfs:bindfs fusermount3:fuse3 strace:strace gdb:gdb
             pkg-config --exists fuse3 2> /dev/null || missing="$missing libfuse3-dev" ;;
-        io-tests)
+        upstream)
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
-        solver-tests) pkg-config --exists lapack 2> /dev/null || missing="$missing liblapack-dev" ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, package-tests, io-tests, solver-tests and rdma-tests" >&2; exit 2 ;;
+        solvers) pkg-config --exists lapack 2> /dev/null || missing="$missing liblapack-dev" ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, packages, known-issues, upstream, solvers and rdma" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

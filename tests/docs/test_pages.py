@@ -21,7 +21,7 @@ PATIENCE_S = 300
 # Commands that are not run here, each with the file and the name of what covers it.
 COVERED_ELSEWHERE = {
     "make test": (".ci/run", "make test"),
-    "pip install --force-reinstall --no-cache-dir --no-binary mpi4py mpi4py": ("Makefile", "package-tests"),
+    "pip install --force-reinstall --no-cache-dir --no-binary mpi4py mpi4py": ("tests/run", "trial_packages"),
 }
 
 # These show known issues that take hundreds of nodes, and have no mark for that.

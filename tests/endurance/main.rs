@@ -1,6 +1,6 @@
 //! Shoal under strain that must not break it: slow ranks, floods of messages, strangers, idle spares and many nodes.
 //!
-//! Most trials have a short test, and an ignored one at full size that `make endurance` runs. Each prints its
+//! Most trials have a short test, and an ignored one at full size that `tests/run endurance` runs. Each prints its
 //! figures.
 
 mod floods;

@@ -18,7 +18,7 @@ LARGE = set((HERE / "large.txt").read_text().split())
 SMALL_LIMIT_S, LARGE_LIMIT_S = 150, 600
 CORES_EACH = 2
 TRIES = 3
-# Where `make known-issues` has put the other libraries and a Python with mpi4py.
+# Where `tests/run known-issues` has put the other libraries and a Python with mpi4py.
 os.environ.setdefault("PEERS", str(ROOT / "build"))
 OUTCOMES = {1: "fails, as expected", 0: "passes"}
 

@@ -1,4 +1,4 @@
-"""Installs Shoal in each way that docs/installing.md gives, and uses it outside the checkout. `make package-tests` runs this."""
+"""Installs Shoal in each way that docs/installing.md gives, and uses it outside the checkout. `tests/run packages` runs this."""
 
 import re
 import subprocess

@@ -147,19 +147,19 @@ fn mpi4py_passes_its_own_tests_on_five_ranks() {
 }
 
 #[test]
-#[ignore = "it times jobs that fill five cores each; run `make trials`"]
+#[ignore = "it times jobs that fill five cores each; run `tests/run mended-bugs`"]
 fn an_error_is_in_time_after_a_broken_link_and_then_a_cut() {
     passes(usize::MAX, "tests/trials/two_faults/run build/prefix");
 }
 
 #[test]
-#[ignore = "it holds 1.5 million descriptors; run `make trials`"]
+#[ignore = "it holds 1.5 million descriptors; run `tests/run mended-bugs`"]
 fn status_finds_a_job_in_time_among_very_many_descriptors() {
     passes(usize::MAX, "tests/trials/many_descriptors/run build/prefix");
 }
 
 #[test]
-#[ignore = "it needs the earlier releases; run `make trials`"]
+#[ignore = "it needs the earlier releases; run `tests/run mended-bugs`"]
 fn survivors_go_on_if_only_the_launcher_or_the_library_is_an_earlier_releases() {
     passes(
         4,
@@ -168,7 +168,7 @@ fn survivors_go_on_if_only_the_launcher_or_the_library_is_an_earlier_releases() 
 }
 
 #[test]
-#[ignore = "their pauses need a quiet machine; run `make trials`"]
+#[ignore = "their pauses need a quiet machine; run `tests/run mended-bugs`"]
 fn mended_bugs_of_the_launcher_stay_mended() {
     passes(4, "tests/trials/respawn_kills_the_wrapper_of_a_paused_rank/run build/prefix");
     passes(4, "tests/trials/respawn_renames_a_log_in_use/run build/prefix");
@@ -182,25 +182,25 @@ fn mended_bugs_of_the_launcher_stay_mended() {
 
 /// Status 1 is the known issue, a slow round. A failed job gives 2.
 #[test]
-#[ignore = "its 65 ranks need a quiet machine; run `make trials`"]
+#[ignore = "its 65 ranks need a quiet machine; run `tests/run mended-bugs`"]
 fn a_relay_with_few_files_fails_no_job() {
     passes(usize::MAX, "tests/known/relay_with_few_files_is_slow/run build/prefix || [ $? = 1 ]");
 }
 
 #[test]
-#[ignore = "it needs root, and its 30 jobs take minutes; run `make trials`"]
+#[ignore = "it needs root, and its 30 jobs take minutes; run `tests/run mended-bugs`"]
 fn jobs_on_libfabric_end_after_loss_and_damage() {
     passes(13, "tests/trials/damage_on_libfabric_strands_a_message/run build/prefix");
 }
 
 #[test]
-#[ignore = "it needs root, and a quiet machine to time links; run `make trials`"]
+#[ignore = "it needs root, and a quiet machine to time links; run `tests/run mended-bugs`"]
 fn status_names_a_slow_link_after_a_respawn() {
     passes(usize::MAX, "tests/trials/status_misses_a_slow_link_after_a_respawn/run build/prefix");
 }
 
 #[test]
-#[ignore = "its 64 nodes need a quiet machine; run `make trials`"]
+#[ignore = "its 64 nodes need a quiet machine; run `tests/run mended-bugs`"]
 fn two_racks_that_lose_each_other_go_by_way_of_a_small_third() {
     passes(usize::MAX, "CONTROL=1 tests/known/search_misses_the_way_round_two_racks/run build/prefix");
 }

@@ -78,7 +78,7 @@ fn settings_page() -> String {
         format!("| `{name}` | {about} | {takes} | {default} |\n")
     };
     format!(
-        "# Settings\n\n<!-- `make settings` writes this page from crates/shoal/src/init/settings.rs. -->\n\n\
+        "# Settings\n\n<!-- `make pages` writes this page from crates/shoal/src/init/settings.rs. -->\n\n\
          {ABOUT_SETTINGS}\n`shoal doctor` checks them without running your program.\n\n\
          | Name | What it does | Takes | Default |\n|---|---|---|---|\n{}",
         SETTINGS.iter().map(row).collect::<String>()

@@ -99,7 +99,7 @@ fn share(name: &str) -> PathBuf {
 #[test]
 fn the_page_of_settings_is_current() {
     let page = fs::read_to_string(share("page").join("doc/shoal/settings.md")).unwrap();
-    assert!(page == include_str!("../../../docs/settings.md"), "run `make settings`");
+    assert!(page == include_str!("../../../docs/settings.md"), "run `make pages`");
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub fn page(table: &Table) -> String {
     let (present, mut absent): (Vec<&Call>, Vec<_>) =
         standard.iter().partition(|call| call.function.is_some());
     let mut parts = vec![
-        "# Which calls Shoal implements\n\n<!-- `make calls` writes this page from crates/mpi/table. -->"
+        "# Which calls Shoal implements\n\n<!-- `make pages` writes this page from crates/mpi/table. -->"
             .to_owned(),
         format!(
             "The standard ABI has {} functions. Shoal exports them all, and implements {}. Each of the other {} raises\n\

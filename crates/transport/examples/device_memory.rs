@@ -1,4 +1,4 @@
-//! Prints the memory of a process whose RDMA device has traded messages with more and more peers. `make rdma-tests` runs it.
+//! Prints the memory of a process whose RDMA device has traded messages with more and more peers. `tests/run rdma` runs it.
 //!
 //! An emulated machine is too slow for hundreds of ranks, so the peers are devices of one child process.
 

@@ -114,7 +114,7 @@ fn status_0_means_the_right_result_under_other_launchers() {
 }
 
 #[test]
-#[ignore = "it takes minutes; run `make status-rule`"]
+#[ignore = "it takes minutes; run `tests/run status-rule`"]
 fn status_0_means_the_right_result_after_every_fault() {
     /// They mostly sleep.
     const JOBS_AT_ONCE: usize = 16;

@@ -246,13 +246,13 @@ fn the_tidal_model_keeps_its_digest_through_8_lost_nodes_with_two_spare_ones() {
 }
 
 #[test]
-#[ignore = "it takes minutes; run `make hundred-faults`"]
+#[ignore = "it takes minutes; run `tests/run hundred-faults`"]
 fn the_fortran_example_keeps_its_digest_through_100_lost_nodes_with_two_spare_ones() {
     keeps_its_digest(waves("40000"), 100);
 }
 
 #[test]
-#[ignore = "it takes minutes; run `make hundred-faults`"]
+#[ignore = "it takes minutes; run `tests/run hundred-faults`"]
 fn the_tidal_model_keeps_its_digest_through_100_lost_nodes_with_two_spare_ones() {
     keeps_its_digest(tidal(4000), 100);
 }

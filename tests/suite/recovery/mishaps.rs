@@ -113,7 +113,7 @@ fn a_sample_of_losses_of_power_loses_nothing() {
 }
 
 #[test]
-#[ignore = "`make mishaps` runs it"]
+#[ignore = "`tests/run mishaps` runs it"]
 fn no_mishap_loses_anything() {
     std::thread::scope(|scope| {
         for model in [in_c as fn() -> Program, || in_fortran("forced", "-O2")] {

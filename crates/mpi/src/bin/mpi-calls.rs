@@ -1,4 +1,4 @@
-//! Prints the generated `docs/calls.md`, for `make calls`.
+//! Prints the generated `docs/calls.md`, for `make pages`.
 
 const PAGE: &str = include_str!(concat!(env!("OUT_DIR"), "/calls.md"));
 
@@ -10,6 +10,6 @@ fn main() {
 fn the_page_of_calls_is_current() {
     assert!(
         PAGE == include_str!("../../../../docs/calls.md"),
-        "the ABI's table has changed: run `make calls`"
+        "the ABI's table has changed: run `make pages`"
     );
 }

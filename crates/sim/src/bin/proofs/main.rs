@@ -58,7 +58,7 @@ fn prove(cell: &Cell, stride: usize) -> bool {
     verdict.is_ok()
 }
 
-/// The processor time of this process so far, and its most memory. `make proofs` has a process for each proof.
+/// The processor time of this process so far, and its most memory. `tests/run proofs` has a process for each proof.
 fn usage() -> Option<String> {
     const TICKS_PER_S: f64 = 100.0;
     const KIB_PER_GIB: f64 = (1 << 20) as f64;

@@ -4,6 +4,7 @@
 //! crossed in full with the rootless collectives, and dealt out in turn over the roots of the others.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -70,30 +71,32 @@ fn prove(case: &Case) -> BTreeSet<String> {
     case.candidates().map(prove_one).collect()
 }
 
-/// Proves the cases that `cases` makes for each rank count and placement.
-fn prove_on_every_layout(
+/// Proves the cases that `cases` makes for each of the rank counts in each placement. A count has the same cases in any range.
+fn prove_on_layouts(
+    ranks: RangeInclusive<usize>,
     seed: u64,
     cases: impl Fn(&Arc<Layout>, &mut Rng) -> Vec<Case> + Sync,
 ) -> BTreeSet<String> {
     let mut rng = Rng::with_seed(seed);
-    let layouts = (1..=MOST_RANKS).flat_map(|size| Placement::ALL.map(|placement| (size, placement)));
+    let layouts = (1..=*ranks.end()).flat_map(|size| Placement::ALL.map(|placement| (size, placement)));
     let layouts: Vec<_> = layouts.map(|(size, placement)| (size, placement, rng.fork())).collect();
     layouts
         .into_par_iter()
+        .filter(|(size, ..)| ranks.contains(size))
         .flat_map(|(size, placement, mut rng)| cases(&Arc::new(placement.layout(size, &mut rng)), &mut rng))
         .flat_map_iter(|case| prove(&case))
         .collect()
 }
 
 #[test]
-fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
-    let proved: BTreeSet<_> =
-        [prove_rootless, prove_rooted, prove_partial].iter().flat_map(|prove| prove()).collect();
+fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_16_ranks() {
+    let kinds = [prove_rootless, prove_rooted, prove_partial];
+    let proved: BTreeSet<_> = kinds.iter().flat_map(|prove| prove(1..=16)).collect();
     assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
 }
 
-fn prove_rootless() -> BTreeSet<String> {
-    prove_on_every_layout(1, |layout, rng| {
+fn prove_rootless(ranks: RangeInclusive<usize>) -> BTreeSet<String> {
+    prove_on_layouts(ranks, 1, |layout, rng| {
         let mut cases = Vec::new();
         for collective in rootless() {
             let modes = if matches!(collective, Collective::Barrier | Collective::Alltoall) { 1 } else { 3 };
@@ -105,8 +108,8 @@ fn prove_rootless() -> BTreeSet<String> {
     })
 }
 
-fn prove_rooted() -> BTreeSet<String> {
-    prove_on_every_layout(2, |layout, rng| {
+fn prove_rooted(ranks: RangeInclusive<usize>) -> BTreeSet<String> {
+    prove_on_layouts(ranks, 2, |layout, rng| {
         let first_turn = rng.usize(..SIZES.len());
         let mut cases = Vec::new();
         for root in 0..layout.size() {
@@ -122,8 +125,8 @@ fn prove_rooted() -> BTreeSet<String> {
 }
 
 /// Gathers, scatters and scans.
-fn prove_partial() -> BTreeSet<String> {
-    prove_on_every_layout(3, |layout, rng| {
+fn prove_partial(ranks: RangeInclusive<usize>) -> BTreeSet<String> {
+    prove_on_layouts(ranks, 3, |layout, rng| {
         let mut cases = Vec::new();
         for (index, size) in SIZES.into_iter().enumerate() {
             for collective in partial(rng.usize(..layout.size())) {
@@ -146,9 +149,44 @@ fn prove_partial() -> BTreeSet<String> {
 }
 
 #[test]
+fn collectives_without_a_root_are_exact_on_17_to_48_ranks() {
+    prove_rootless(17..=48);
+}
+
+#[test]
+fn collectives_without_a_root_are_exact_on_49_to_60_ranks() {
+    prove_rootless(49..=60);
+}
+
+#[test]
+fn collectives_without_a_root_are_exact_on_61_to_70_ranks() {
+    prove_rootless(61..=MOST_RANKS);
+}
+
+#[test]
+fn collectives_from_every_root_are_exact_on_17_to_48_ranks() {
+    prove_rooted(17..=48);
+}
+
+#[test]
+fn collectives_from_every_root_are_exact_on_49_to_60_ranks() {
+    prove_rooted(49..=60);
+}
+
+#[test]
+fn collectives_from_every_root_are_exact_on_61_to_70_ranks() {
+    prove_rooted(61..=MOST_RANKS);
+}
+
+#[test]
+fn gathers_scatters_and_scans_are_exact_on_17_to_70_ranks() {
+    prove_partial(17..=MOST_RANKS);
+}
+
+#[test]
 fn small_calls_are_exact_where_free_ranks_receive() {
     let machine = Machine { hop_ns: Machine::default().message_ns, ..Machine::default() };
-    prove_on_every_layout(35, |layout, rng| {
+    prove_on_layouts(1..=MOST_RANKS, 35, |layout, rng| {
         let root = rng.usize(..layout.size());
         let collectives = rootless().into_iter().chain(rooted_at(root)).chain(partial(root));
         let case = |collective| {
@@ -166,7 +204,7 @@ fn small_calls_are_exact_where_free_ranks_receive() {
 
 #[test]
 fn every_reduction_is_exact_for_elements_of_any_size() {
-    prove_on_every_layout(4, |layout, rng| {
+    prove_on_layouts(1..=MOST_RANKS, 4, |layout, rng| {
         let element_bytes = 1 + (2f64.powf(25.0 * rng.f64()) as usize);
         let (reduction, root) = (Reduction { element_bytes, ordered: true }, rng.usize(..layout.size()));
         let collectives = [

@@ -1,4 +1,4 @@
-//! A short soak. `make soak` runs many more seeds, and replays any of these with a trace.
+//! A short soak. `tests/run soak` runs many more seeds, and replays any of these with a trace.
 
 use std::cell::Cell;
 use std::time::Duration;
