@@ -172,8 +172,7 @@ include tests/tools.mk
 
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
 SIMULATED := package(/^shoal-(sim|engine|agent|wire|plan)/)
-LONG_AGENT_TESTS := budget|delays|finalizing|losses|paused|reach|routes|second_reader|suspensions
-LONG := test(/(^|::)long::/) | binary(endurance) | binary(launcher) | binary(flood) | package(/^shoal-(engine|agent)/) & test(/(^|::)tests::($(LONG_AGENT_TESTS))::/)
+LONG := test(/(^|::)long::/) | binary(endurance) | binary(launcher) | binary(flood)
 CHECKED := package(shoal-plan) | binary(sim) & test(/^(collectives|messages)::/) & not test(/::long::/)
 
 NEXTEST_RUN := $(NEXTEST) nextest run --locked
