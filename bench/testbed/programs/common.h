@@ -24,15 +24,31 @@ static inline uint64_t mix(uint64_t a, uint64_t b) {
     return x ^ x >> 31;
 }
 
-static inline void fill(uint64_t *words, size_t count, uint64_t key) {
-    for (size_t i = 0; i < count; i++)
-        words[i] = key + i;
+/* Halos and floods are filled and checked while the clock runs, so these loops use the widest vectors there
+ * are. */
+#if defined __x86_64__ && __GNUC__ >= 12
+#define VECTORISED __attribute__((unused, optimize("O3"), target_clones("arch=x86-64-v4", "avx2", "default")))
+#else
+#define VECTORISED __attribute__((unused, optimize("O3")))
+#endif
+
+#define NOISE_STEP 0x9e3779b97f4a7c15u
+
+static inline __attribute__((always_inline)) uint64_t scramble(uint64_t x) {
+    x = (x ^ x >> 32) * 0xd6e8feb86659fd93u;
+    return x ^ x >> 32;
 }
 
-static inline long differs(const uint64_t *words, size_t count, uint64_t key) {
+/* Writes words that cannot be compressed. The first is scramble(key). */
+VECTORISED static void fill(uint64_t *words, size_t count, uint64_t key) {
+    for (size_t i = 0; i < count; i++, key += NOISE_STEP)
+        words[i] = scramble(key);
+}
+
+VECTORISED static long differs(const uint64_t *words, size_t count, uint64_t key) {
     uint64_t bits = 0;
-    for (size_t i = 0; i < count; i++)
-        bits |= words[i] ^ (key + i);
+    for (size_t i = 0; i < count; i++, key += NOISE_STEP)
+        bits |= words[i] ^ scramble(key);
     return bits != 0;
 }
 

@@ -1,9 +1,11 @@
 /* The main job as a model runs it.  usage: forecast [STEPS=500] [MIB_PER_RANK=48] [LEGS=4] [SWEEPS=6]
+ * [DATA=noise|ocean]
  *
  * A leg is a fixed amount of work: one nonblocking transpose, and STEPS steps beside it. A step is SWEEPS
  * sweeps of a stencil, a halo exchange and the step-size allreduce. `alone` is a step with no transpose,
  * `beside` a step while one is in flight anywhere, and `leg` the time to solution. A step lasts from the end
  * of the one before, on the slowest rank. Every message and result is checked. */
+#include "data.h"
 #include "halo.h"
 
 enum { SIDE = 160, HALO_WORDS = 512, STEPS_PER_POLL = 8 };
@@ -12,6 +14,7 @@ static double level[2][SIDE][SIDE];
 static uint64_t *outgoing, *incoming, step_number;
 static size_t block;
 static int sweeps;
+static Data data;
 
 static void compute(void) {
     for (int sweep = 0; sweep < sweeps; sweep++) {
@@ -60,17 +63,17 @@ static void report_steps(const char *name, double *times, int count) {
 /* Returns its seconds, and sets *beside to the number of steps in which any rank's transpose was pending. */
 static double run_leg(int leg, MPI_Comm spectral, double *times, int steps, int *beside) {
     for (int to = 0; to < size; to++)
-        fill(outgoing + to * block, block, block_key(leg, rank, to));
+        data.fill(outgoing + to * block, block, block_key(leg, rank, to));
     MPI_Barrier(MPI_COMM_WORLD);
     MPI_Request transpose;
     double began = now();
-    MPI_Ialltoall(outgoing, block, MPI_UINT64_T, incoming, block, MPI_UINT64_T, spectral, &transpose);
+    MPI_Ialltoall(outgoing, block, MPI_DOUBLE, incoming, block, MPI_DOUBLE, spectral, &transpose);
     *beside = take_steps(times, steps, began, &transpose);
     double seconds = now() - began;
     take_slowest(&seconds, 1);
     MPI_Allreduce(MPI_IN_PLACE, beside, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     for (int from = 0; from < size; from++)
-        wrong += differs(incoming + from * block, block, block_key(leg, from, rank));
+        wrong += data.differs(incoming + from * block, block, block_key(leg, from, rank));
     return seconds;
 }
 
@@ -78,6 +81,7 @@ int main(int argc, char **argv) {
     start(&argc, &argv);
     int steps = argc > 1 ? atoi(argv[1]) : 500, legs = argc > 3 ? atoi(argv[3]) : 4, beside, all_beside = 0;
     sweeps = argc > 4 ? atoi(argv[4]) : 6;
+    data = data_named(argc > 5 ? argv[5] : "noise");
     if (steps < 1 || legs < 1)
         MPI_Abort(MPI_COMM_WORLD, 2);
     block = (argc > 2 ? atof(argv[2]) : 48) * (1 << 20) / 8 / size;

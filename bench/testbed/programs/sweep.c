@@ -1,16 +1,25 @@
-/* The six collectives over a range of sizes.
- *
- * usage: sweep [LARGEST_BYTES=8388608 [ROW...]]   Rows such as bcast/256 or barrier/0 replace the range.
+/* The six collectives over a range of sizes.  usage: sweep [LARGEST_BYTES=8388608]
  *
  * All ranks enter at one agreed instant, and a call takes until the last rank leaves it. A size
  * is the whole buffer of one rank. Every result is checked. The closing digest covers the bits of
- * ill-conditioned sums, and `off_tree` counts those that differ from the reference of docs/promises.md. */
+ * ill-conditioned sums, and `off_tree` counts those that differ from the reference of PROMISES.md. */
 #include "common.h"
 
 typedef enum { BARRIER, BCAST, REDUCE, ALLREDUCE, ALLGATHER, ALLTOALL, OPERATIONS } Operation;
 static const char *const names[] = {"barrier", "bcast", "reduce", "allreduce", "allgather", "alltoall"};
 
 static uint64_t *in, *out;
+
+/* A double of noise, so far from overflow and with so many low bits clear that sums of its multiples are
+ * exact in any order. */
+static double addend(uint64_t round, size_t i) {
+    uint64_t room = ~0ull >> __builtin_clzll(size * (size + 1ull) / 2);
+    union {
+        uint64_t bits;
+        double value;
+    } word = {(mix(round, i) & ~room & ~(1ull << 58)) | 1ull << 52};
+    return word.value;
+}
 
 static void prepare(Operation op, size_t count, uint64_t round, int root) {
     if (op == BCAST)
@@ -22,7 +31,7 @@ static void prepare(Operation op, size_t count, uint64_t round, int root) {
             fill(in + to * count, count, block_key(round, rank, to));
     if (op == REDUCE || op == ALLREDUCE)
         for (size_t i = 0; i < count; i++)
-            ((double *)in)[i] = (rank + 1.0) * (round + i);
+            ((double *)in)[i] = (rank + 1.0) * addend(round, i);
 }
 
 static void call(Operation op, int count, int root) {
@@ -49,7 +58,7 @@ static void check(Operation op, size_t count, uint64_t round, int root) {
             wrong += differs(out + from * count, count, block_key(round, from, op == ALLTOALL ? rank : 0));
     if (op == ALLREDUCE || (op == REDUCE && rank == root))
         for (size_t i = 0; i < count; i++)
-            wrong += ((double *)out)[i] != size * (size + 1.0) / 2 * (round + i);
+            wrong += ((double *)out)[i] != size * (size + 1.0) / 2 * addend(round, i);
 }
 
 static void measure(Operation op, size_t bytes) {
@@ -72,26 +81,6 @@ static void measure(Operation op, size_t bytes) {
     take_slowest(times, calls);
     if (rank == 0)
         printf("%s/%zu us=%.1f\n", names[op], bytes, quantile(times + warm, calls - warm, 0.5) * 1e6);
-}
-
-static void measure_range(size_t largest) {
-    measure(BARRIER, 0);
-    for (Operation op = BCAST; op < OPERATIONS; op++)
-        for (size_t bytes = 8; bytes <= largest; bytes *= 32)
-            measure(op, bytes);
-}
-
-static void measure_row(const char *row, size_t largest) {
-    char name[16];
-    size_t bytes;
-    if (sscanf(row, "%15[a-z]/%zu", name, &bytes) == 2 && bytes <= largest)
-        for (Operation op = BARRIER; op < OPERATIONS; op++)
-            if (!strcmp(name, names[op])) {
-                measure(op, bytes);
-                return;
-            }
-    fprintf(stderr, "sweep: there is no row %s\n", row);
-    MPI_Abort(MPI_COMM_WORLD, 2);
 }
 
 /* The reference sum of element i over the ranks from `lo` up to `hi`. */
@@ -120,10 +109,10 @@ int main(int argc, char **argv) {
     start(&argc, &argv);
     size_t largest = argc > 1 ? atol(argv[1]) : 8 << 20, room = largest + (1 << 20) + 8 * size;
     in = malloc(room), out = malloc(room);
-    if (argc <= 2)
-        measure_range(largest);
-    for (int i = 2; i < argc; i++)
-        measure_row(argv[i], largest);
+    measure(BARRIER, 0);
+    for (Operation op = BCAST; op < OPERATIONS; op++)
+        for (size_t bytes = 8; bytes <= largest; bytes *= 32)
+            measure(op, bytes);
     long off_tree = 0;
     uint64_t digest = digest_of_sums(64, &off_tree);
     digest = mix(digest, digest_of_sums(1 << 17, &off_tree));
