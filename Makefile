@@ -173,17 +173,22 @@ include tests/tools.mk
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
 SIMULATED := package(/^shoal-(sim|engine|agent|wire|plan)/)
 LONG := test(/(^|::)long::/) | binary(endurance) | binary(launcher) | binary(flood)
-CHECKED := package(shoal-plan) | binary(sim) & test(/^(collectives|messages)::/) & not test(/::long::/)
+# What work on speed can break: the quick tests of collectives and messages, and three long ones.
+CHECKED := package(shoal-plan) | test(/^(collectives|messages)::/) & not ($(LONG)) \
+	| test(::conformance::) | test(::buffer_guards::) | test(::soak::every_promise_holds_under_seeded_faults)
 
 NEXTEST_RUN := $(NEXTEST) nextest run --locked
 CORES := $(shell nproc)
 # On a large machine the steps of a make run side by side.
 SIDE_BY_SIDE := --no-print-directory --keep-going $$([ $(CORES) -le 16 ] || echo --jobs --output-sync=line)
 
+# It uses the profile of a plain `cargo test`, which builds only what an edit has changed.
+CHECK_PROGRAMS := --package shoal-plan --package shoal-sim --package shoal-tests
 check:
 	@mkdir -p $(TARGET)
-	@$(MAKE) $(SIDE_BY_SIDE) draft nextest
-	@$(NEXTEST_RUN) --package shoal-plan --package shoal-sim --package shoal-tests --filterset '$(CHECKED)'
+	@$(MAKE) $(SIDE_BY_SIDE) draft nextest check-programs
+	@$(NEXTEST_RUN) $(CHECK_PROGRAMS) --filterset '($(CHECKED)) & ($(SIMULATED))'
+	@$(NEXTEST_RUN) $(CHECK_PROGRAMS) --filterset '($(CHECKED)) & not ($(SIMULATED))' --test-threads $$((3 * $(CORES)))
 
 test: CHOSEN = not ($(LONG))
 test: TOOLS = hydra
@@ -204,7 +209,10 @@ test long-tests:
 			--filterset '($(CHOSEN)) & not ($(SIMULATED))' && exit $$first_pass
 
 # These steps are nice, so that they do not slow the release build beside them, which can use only a few cores.
-.PHONY: test-programs doc-tests simulated-tests
+.PHONY: check-programs test-programs doc-tests simulated-tests
+check-programs:
+	nice $(CARGO) test --locked $(CHECK_PROGRAMS) --no-run
+
 test-programs:
 	nice $(CARGO) test --locked --workspace --profile quick --no-run
 

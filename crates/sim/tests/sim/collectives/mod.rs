@@ -3,6 +3,7 @@
 mod compound_requests;
 mod forecast;
 pub mod mismatches;
+mod plans;
 mod planted_bugs;
 mod single_copy;
 mod transposes;
@@ -12,5 +13,4 @@ mod uneven_counts;
 #[path = ""]
 mod long {
     mod conformance;
-    mod plans;
 }

@@ -149,89 +149,6 @@ fn prove_partial(ranks: RangeInclusive<usize>) -> BTreeSet<String> {
 }
 
 #[test]
-fn collectives_without_a_root_are_exact_on_17_to_48_ranks() {
-    prove_rootless(17..=48);
-}
-
-#[test]
-fn collectives_without_a_root_are_exact_on_49_to_60_ranks() {
-    prove_rootless(49..=60);
-}
-
-#[test]
-fn collectives_without_a_root_are_exact_on_61_to_70_ranks() {
-    prove_rootless(61..=MOST_RANKS);
-}
-
-#[test]
-fn collectives_from_every_root_are_exact_on_17_to_48_ranks() {
-    prove_rooted(17..=48);
-}
-
-#[test]
-fn collectives_from_every_root_are_exact_on_49_to_60_ranks() {
-    prove_rooted(49..=60);
-}
-
-#[test]
-fn collectives_from_every_root_are_exact_on_61_to_70_ranks() {
-    prove_rooted(61..=MOST_RANKS);
-}
-
-#[test]
-fn gathers_scatters_and_scans_are_exact_on_17_to_70_ranks() {
-    prove_partial(17..=MOST_RANKS);
-}
-
-#[test]
-fn small_calls_are_exact_where_free_ranks_receive() {
-    let machine = Machine { hop_ns: Machine::default().message_ns, ..Machine::default() };
-    prove_on_layouts(1..=MOST_RANKS, 35, |layout, rng| {
-        let root = rng.usize(..layout.size());
-        let collectives = rootless().into_iter().chain(rooted_at(root)).chain(partial(root));
-        let case = |collective| {
-            let elements = if collective == Collective::Barrier { 0 } else { rng.usize(1..8) };
-            let call = call_of_about(collective, elements, layout.size(), rng);
-            in_mode(
-                Case::of(layout.clone(), call).on(machine),
-                2 * usize::from(collective != Collective::Alltoall),
-                rng,
-            )
-        };
-        collectives.filter(|_| layout.size() <= MOST_RANKS / 2).map(case).collect()
-    });
-}
-
-#[test]
-fn every_reduction_is_exact_for_elements_of_any_size() {
-    prove_on_layouts(1..=MOST_RANKS, 4, |layout, rng| {
-        let element_bytes = 1 + (2f64.powf(25.0 * rng.f64()) as usize);
-        let (reduction, root) = (Reduction { element_bytes, ordered: true }, rng.usize(..layout.size()));
-        let collectives = [
-            Collective::Reduce { root, reduction },
-            Collective::Allreduce(reduction),
-            Collective::ReduceScatter(reduction),
-            Collective::Scan { reduction, is_exclusive: rng.bool() },
-        ];
-        let case = |collective| {
-            let call = call_of_about(collective, rng.usize(1..5), layout.size(), rng);
-            Case::of(layout.clone(), call).in_place(|| rng.bool())
-        };
-        collectives.map(case).into()
-    });
-}
-
-#[test]
-fn buffers_over_4_gib_are_exact() {
-    let fast = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
-    let layout = Arc::new(Layout::block(&[2, 1, 2]));
-    let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
-    collectives.into_par_iter().for_each(|collective| {
-        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_single_copy(fast)));
-    });
-}
-
-#[test]
 fn every_plan_fits_the_shared_space_of_the_fullest_nodes() {
     let fast = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
     let layout = Arc::new(Layout::block(&[NODE_RANKS; 3]));
@@ -325,4 +242,91 @@ fn sent_bytes(plan: &Plan) -> Vec<usize> {
         }
     }
     sizes
+}
+
+mod long {
+    use super::*;
+
+    #[test]
+    fn collectives_without_a_root_are_exact_on_17_to_48_ranks() {
+        prove_rootless(17..=48);
+    }
+
+    #[test]
+    fn collectives_without_a_root_are_exact_on_49_to_60_ranks() {
+        prove_rootless(49..=60);
+    }
+
+    #[test]
+    fn collectives_without_a_root_are_exact_on_61_to_70_ranks() {
+        prove_rootless(61..=MOST_RANKS);
+    }
+
+    #[test]
+    fn collectives_from_every_root_are_exact_on_17_to_48_ranks() {
+        prove_rooted(17..=48);
+    }
+
+    #[test]
+    fn collectives_from_every_root_are_exact_on_49_to_60_ranks() {
+        prove_rooted(49..=60);
+    }
+
+    #[test]
+    fn collectives_from_every_root_are_exact_on_61_to_70_ranks() {
+        prove_rooted(61..=MOST_RANKS);
+    }
+
+    #[test]
+    fn gathers_scatters_and_scans_are_exact_on_17_to_70_ranks() {
+        prove_partial(17..=MOST_RANKS);
+    }
+
+    #[test]
+    fn small_calls_are_exact_where_free_ranks_receive() {
+        let machine = Machine { hop_ns: Machine::default().message_ns, ..Machine::default() };
+        prove_on_layouts(1..=MOST_RANKS, 35, |layout, rng| {
+            let root = rng.usize(..layout.size());
+            let collectives = rootless().into_iter().chain(rooted_at(root)).chain(partial(root));
+            let case = |collective| {
+                let elements = if collective == Collective::Barrier { 0 } else { rng.usize(1..8) };
+                let call = call_of_about(collective, elements, layout.size(), rng);
+                in_mode(
+                    Case::of(layout.clone(), call).on(machine),
+                    2 * usize::from(collective != Collective::Alltoall),
+                    rng,
+                )
+            };
+            collectives.filter(|_| layout.size() <= MOST_RANKS / 2).map(case).collect()
+        });
+    }
+
+    #[test]
+    fn every_reduction_is_exact_for_elements_of_any_size() {
+        prove_on_layouts(1..=MOST_RANKS, 4, |layout, rng| {
+            let element_bytes = 1 + (2f64.powf(25.0 * rng.f64()) as usize);
+            let (reduction, root) = (Reduction { element_bytes, ordered: true }, rng.usize(..layout.size()));
+            let collectives = [
+                Collective::Reduce { root, reduction },
+                Collective::Allreduce(reduction),
+                Collective::ReduceScatter(reduction),
+                Collective::Scan { reduction, is_exclusive: rng.bool() },
+            ];
+            let case = |collective| {
+                let call = call_of_about(collective, rng.usize(1..5), layout.size(), rng);
+                Case::of(layout.clone(), call).in_place(|| rng.bool())
+            };
+            collectives.map(case).into()
+        });
+    }
+
+    #[test]
+    fn buffers_over_4_gib_are_exact() {
+        let fast = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
+        let layout = Arc::new(Layout::block(&[2, 1, 2]));
+        let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
+        collectives.into_par_iter().for_each(|collective| {
+            prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_single_copy(fast)));
+        });
+    }
 }
