@@ -3,7 +3,7 @@
 import itertools
 import os
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from forms import BUFFERS, KINDS, Buffer
 
@@ -17,6 +17,8 @@ BINDINGS = {
     "only": "use mpi, only: MPI_COMM_SELF, MPI_PROC_NULL, MPI_BYTE, MPI_REAL, MPI_FLOAT, MPI_STATUS_SIZE\nimplicit none",
     "mpi_f08": "use mpi_f08\nimplicit none",
 }
+# What stands in for a binding in a program without MPI.
+NO_BINDING = "implicit none\ninteger, parameter :: MPI_COMM_SELF = 0, MPI_PROC_NULL = -3, MPI_BYTE = 0, MPI_STATUS_SIZE = 1"
 FLAGS = {
     "none": "",
     "lto": "-O3 -flto",
@@ -141,6 +143,10 @@ class Cell:
             f"contains\nsubroutine work({actual and 'd'})\n{body}\nend subroutine\n"
             f"{SALTS if 'salts' in body + actual else ''}end program\n"
         )
+
+    def source_without_mpi(self) -> str:
+        """The same program, which calls the routines of plain.c."""
+        return replace(self, binding="mpi").source().replace(BINDINGS["mpi"], NO_BINDING).replace("call MPI_", "call plain_")
 
     def transfer(self, form: Buffer) -> str:
         """It sets and reads one element at a time, since gfortran's faults lie in its sections."""

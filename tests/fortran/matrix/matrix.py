@@ -2,6 +2,7 @@
 """Builds and runs a Fortran program for each form of buffer, binding, call, set of flags and way to build.
 
 A cell fails if it gives wrong data, crashes, or is refused where its form has no such limit.
+Wrong data or a crash is excused only in a build without the plug-in, and only if the buffer also fails with no MPI at all.
 FC names the gfortran that built the tree.
 """
 
@@ -17,7 +18,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cells import FLAGS, GFORTRAN, Cell, all_cells
+from cells import CALLS, FLAGS, GFORTRAN, Cell, all_cells
+from forms import BUFFERS
 
 THINGS = (Path(__file__).parent / "things.f90").read_text()
 # Shoal's two, and what gfortran says itself of a buffer that it cannot pass.
@@ -26,10 +28,11 @@ REFUSALS = [
     r"Error: in \w+, gfortran may pass",
     "Error: There is no specific subroutine for the generic .mpi_",
     "Error: .*[Ee]xplicit interface",
-    "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type)",
+    "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type|Assumed-type actual argument)",
 ]
 # The words before a cell's source, and after it.
 Command = tuple[list[str], list[str]]
+WITHOUT_MPI: Command = [GFORTRAN, "-fallow-argument-mismatch"], [str(Path(__file__).resolve().with_name("plain.c")), "-o", "cell"]
 
 
 def cmake_command(prefix: Path, compiler: str, targets: str) -> Command:
@@ -62,10 +65,10 @@ def command(prefix: Path, build: str) -> Command:
     return [mpifort], (["-lgfortran"] if build == "lgfortran" else []) + output
 
 
-def outcome(cell: Cell, words: Command) -> tuple[str, str]:
+def outcome(cell: Cell, source: str, words: Command) -> tuple[str, str]:
     """One of right, refused, uncompiled, wrong and crashed, with what was printed."""
     with tempfile.TemporaryDirectory() as folder:
-        (Path(folder) / "cell.f90").write_text(THINGS + cell.source())
+        (Path(folder) / "cell.f90").write_text(THINGS + source)
         for step in [*words[0], "-w", *FLAGS[cell.flags].split(), "cell.f90", *words[1]], ["./cell"]:
             run = subprocess.run(step, cwd=folder, capture_output=True, text=True, errors="replace", timeout=300, check=False)
             if run.returncode != 0:
@@ -78,6 +81,21 @@ def outcome(cell: Cell, words: Command) -> tuple[str, str]:
         return "uncompiled", ""
     refusal = re.search(f"({'|'.join(REFUSALS)}).*", run.stderr, re.MULTILINE)
     return ("refused", refusal[0]) if refusal and run.returncode != 0 else ("crashed", " ".join(run.stderr.split())[:200])
+
+
+def is_right_without_mpi(cell: Cell) -> bool:
+    """A cell of kinds asks what MPI_REAL means, which has no sense without MPI."""
+    return cell.form in BUFFERS and outcome(cell, cell.source_without_mpi(), WITHOUT_MPI)[0] == "right"
+
+
+def judge(cell: Cell, words: Command) -> tuple[bool, str, str]:
+    """Whether the cell passes, and its outcome."""
+    result, text = outcome(cell, cell.source(), words)
+    if result in ("right", "uncompiled"):
+        return True, result, text
+    if result == "refused":
+        return cell.may_be_refused(), result, text
+    return cell.is_unseen() and not is_right_without_mpi(cell), result, text
 
 
 def main() -> int:
@@ -106,8 +124,10 @@ def main() -> int:
     commands = {build: command(arguments.prefix.resolve(), build) for build in {cell.build for cell in cells}}
     totals: Counter[str] = Counter()
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        for cell, (result, text) in zip(cells, pool.map(lambda cell: outcome(cell, commands[cell.build]), cells), strict=True):
-            holds = result in ("right", "uncompiled") or (cell.may_be_refused() if result == "refused" else cell.is_unseen())
+        controls = [Cell("column", "mpi", call, "none", "by-hand") for call in CALLS]
+        assert all(pool.map(is_right_without_mpi, controls)), "plain.c fails on a plain buffer, so it would excuse any cell"
+        verdicts = pool.map(lambda cell: judge(cell, commands[cell.build]), cells)
+        for cell, (holds, result, text) in zip(cells, verdicts, strict=True):
             totals["FAILED" if not holds else "unseen" if result in ("wrong", "crashed") else result] += 1
             if arguments.verbose or not holds:
                 print("ok" if holds else "FAILED", cell, result, text, flush=True)

@@ -131,6 +131,12 @@ fn so_it_is_in_a_file_that_passes_addresses() {
     matrix("^addressed.*/mpifort", 1);
 }
 
+/// With no MPI it is right, so a crash is not excused.
+#[test]
+fn without_the_plug_in_a_string_that_a_function_points_to_is_refused() {
+    matrix("^function_word/mpi(_f08)?/.*/by-hand$", 4);
+}
+
 #[test]
 fn so_are_the_cells_that_each_check_was_made_for() {
     let cells = [

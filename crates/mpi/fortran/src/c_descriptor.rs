@@ -5,10 +5,8 @@
 
 use std::ffi::c_int;
 
-use crate::section::{self, Descriptor, Dimension};
+use crate::section::{self, Descriptor, Dimension, MOST_DIMENSIONS};
 use crate::{Ref, array};
-
-const MOST_DIMENSIONS: usize = 15;
 
 /// gfortran's `CFI_cdesc_t`.
 #[repr(C)]

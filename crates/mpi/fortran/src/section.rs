@@ -21,6 +21,7 @@ const CHARACTER: u8 = 6;
 const OPAQUE: u8 = 10;
 
 const BEYOND_ANY_ELEMENT_BYTES: usize = 1 << 40;
+pub const MOST_DIMENSIONS: usize = 15;
 
 /// An attribute that gfortran never sets.
 const BYTE_STRIDES: i16 = 0x5348;
@@ -65,9 +66,13 @@ unsafe fn parts<'a>(descriptor: Ref) -> (&'a Descriptor, &'a [Dimension]) {
 
 /// Ends the job if the address may not be that of the program's data, now or for as long as the call `keeps_address`.
 pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
-    // SAFETY: the caller's contract. A C descriptor has its attribute and type in the high bytes of this word.
-    if unsafe { (*descriptor.cast::<Descriptor>()).element_bytes } >= BEYOND_ANY_ELEMENT_BYTES {
-        refuse("this program was compiled with the mpi_f08 of Shoal 0.1.0; compile it again");
+    // SAFETY: the caller's contract.
+    if !unsafe { &*descriptor.cast::<Descriptor>() }.is_well_formed() {
+        refuse(
+            "a buffer has come without its descriptor. gfortran passes a string that a function points to in this way: \
+             set a pointer to it, and pass that. A program that was compiled with the mpi_f08 of Shoal 0.1.0 does so too: \
+             compile it again",
+        );
     }
     // SAFETY: the caller's contract.
     let (head, dimensions) = unsafe { parts(descriptor) };
@@ -143,6 +148,13 @@ impl Descriptor {
             span_bytes,
             dimensions: [],
         }
+    }
+
+    /// A C descriptor is not: it has its attribute and type in the high bytes of `element_bytes`. Neither is text, or zeros.
+    fn is_well_formed(&self) -> bool {
+        self.element_bytes < BEYOND_ANY_ELEMENT_BYTES
+            && usize::try_from(self.rank).is_ok_and(|rank| rank <= MOST_DIMENSIONS)
+            && (self.type_code != 0 || self.rank > 0)
     }
 
     fn element_bytes(&self) -> usize {
