@@ -9,12 +9,12 @@ failed, and a receive behind a broken link hung. An agreement hung on a member t
 **Cause.** Right answers needed a record of the freed group, and records were kept by count. Without one, a process said "no such group" by way of the agents.
 That overtook its frames, and was taken for "never took part". While it was making any group, it said nothing about all unknown ones.
 
-**Fix.** No answer needs a record now ([the design](../../docs/design/failures.md#a-freed-communicator)). Keeping records until all members
+**Fix.** No answer needs a record now ([the design](../../docs/design/failures.md#communicators)). Keeping records until all members
 have freed would have cost every free a round of messages, and memory without a bound beside a member that never frees.
 
 - A group's name shows the call that makes it, so a process knows which names it may yet get.
 - What comes by the agents only has the asker ask again by the channel, where the answer follows the data.
-- A collective fails only on proof that the member did not take part ([desertion.rs](../../crates/engine/src/fault/departure.rs)).
+- A collective fails only on proof that the member did not take part ([desertion.rs](../../crates/engine/src/comm/departure.rs)).
 - A send that is being cancelled ends as cancelled when its receiver is seen to have left. One that the program still holds on a freed communicator is no longer failed unasked, since it may yet be cancelled.
 - A sender whose channel is stuck with frames of no known group tells the receiver by way of the agents. That also covers a stuck answer, which hung with no frees at all.
 
