@@ -28,7 +28,8 @@ REFUSALS = [
     r"Error: in \w+, gfortran may pass",
     "Error: There is no specific subroutine for the generic .mpi_",
     "Error: .*[Ee]xplicit interface",
-    "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type|Assumed-type actual argument)",
+    "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type)",
+    "Error: Assumed-type actual argument",
 ]
 # The words before a cell's source, and after it.
 Command = tuple[list[str], list[str]]
