@@ -148,7 +148,7 @@ impl<'job> Checkpoints<'job> {
 
     /// What was written before a commit, or in the last pass, will never be written again.
     fn sync_output(&mut self) -> Result {
-        if let Err(cause) = shoal_os::open_files::sync_all(&self.folder_name()) {
+        if let Err(cause) = shoal_os::files::sync_all(&self.folder_name()) {
             self.lost_output.get_or_insert(cause.to_string());
         }
         self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))

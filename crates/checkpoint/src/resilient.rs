@@ -63,6 +63,7 @@ pub fn run_resilient_with<'job, T>(
             "the program communicated before the resilient loop, which a spare could not do; move that inside"
         );
     }
+    shoal_os::files::watch().or_else(|cause| -> Result { fail!(Io, "{cause}") })?;
     let checkpoints = Checkpoints::new(world.clone())?;
     let spared = checkpoints.folder_name();
     // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.

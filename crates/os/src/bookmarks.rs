@@ -72,7 +72,7 @@ impl Bookmarks {
     }
 
     /// For a pass that goes on from `checkpoint`. Parks those that have been read in the loop, and not written.
-    /// See [`sync_all`](crate::open_files::sync_all) for `spared`.
+    /// See [`sync_all`](crate::files::sync_all) for `spared`.
     pub fn park_moved(&mut self, checkpoint: u64, spared: &OsStr) -> io::Result<()> {
         let files = list(spared)?;
         // The program may have kept what a failed pass has read from no known place.

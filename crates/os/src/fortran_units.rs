@@ -64,7 +64,7 @@ impl Units {
 
     /// Closes all connections but the `older`, and gives a standard output unit its stream back.
     /// Returns the units that had no default file.
-    /// See [`sync_all`](open_files::sync_all) for `spared`.
+    /// See [`sync_all`](crate::files::sync_all) for `spared`.
     pub fn close_all_but(&self, older: &[Connection], spared: &OsStr) -> io::Result<Vec<c_int>> {
         let (mut closed, mut kept) = (Vec::new(), older.to_vec());
         // A file may have several units, and a static runtime may give any of them for each of its descriptors.

@@ -199,3 +199,10 @@ pub const PROVIDER_SPIN_TIME: Duration = Duration::from_secs(2);
 
 /// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
 pub const START_UP_STACK_BYTES: usize = 512 << 10;
+
+/// Room for the names that a program changes between two commits, some 15,000. Beyond that, a commit syncs the whole machine.
+pub const CHANGED_NAMES_BYTES: usize = 1 << 20;
+
+/// A commit searches memory for C++'s streams in pieces that fit a core's cache. It leaves out a sanitiser's vast reservations.
+pub const SEARCH_PIECE_BYTES: usize = 256 << 10;
+pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;

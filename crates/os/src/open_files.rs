@@ -1,18 +1,15 @@
 //! The files that this process has open, whichever library or language has opened them.
 
 use std::ffi::{OsStr, c_int};
-use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::{fs, io};
 
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
 use rustix::io::Errno;
 
 use crate::descriptor::above_standard;
-use crate::exit::{descriptors_with_output, with_streams_of, with_unwritten_streams_of};
-use crate::fortran_units::Units;
+use crate::exit::with_streams_of;
 
 unsafe extern "C" {
     fn __fpurge(stream: *mut libc::FILE);
@@ -22,6 +19,7 @@ unsafe extern "C" {
 #[derive(Clone)]
 pub(crate) struct OpenFile {
     pub descriptor: RawFd,
+    pub device: u64,
     pub inode: u64,
     pub path: PathBuf,
     is_deleted: bool,
@@ -31,6 +29,11 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    /// Whether it is open for writing, and has a name.
+    pub fn is_output(&self) -> bool {
+        !self.is_deleted && self.is_writable()
+    }
+
     pub fn is_writable(&self) -> bool {
         is_writable(self.descriptor)
     }
@@ -40,7 +43,7 @@ fn is_writable(descriptor: RawFd) -> bool {
     fcntl_getfl(borrow(descriptor)).is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR))
 }
 
-fn cannot_write(path: &Path, cause: io::Error) -> io::Error {
+pub(crate) fn cannot_write(path: &Path, cause: io::Error) -> io::Error {
     io::Error::other(format!("cannot write {}: {cause}", path.display()))
 }
 
@@ -56,8 +59,8 @@ pub(crate) fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
 }
 
 /// Those that are open for writing and have a name, the standard three included.
-fn outputs(spared: &OsStr) -> io::Result<impl Iterator<Item = OpenFile>> {
-    Ok(list_regular(spared)?.into_iter().filter(|file| !file.is_deleted && file.is_writable()))
+pub(crate) fn outputs(spared: &OsStr) -> io::Result<impl Iterator<Item = OpenFile>> {
+    Ok(list_regular(spared)?.into_iter().filter(OpenFile::is_output))
 }
 
 pub(crate) fn list_regular(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
@@ -83,6 +86,7 @@ fn list_from(first: RawFd, with_null: bool, spared: &OsStr) -> io::Result<Vec<Op
             bytes: facts.st_size,
             changed_at: [facts.st_mtime, facts.st_mtime_nsec as i64],
             descriptor,
+            device: facts.st_dev,
             inode: facts.st_ino,
             path,
             is_deleted: facts.st_nlink == 0,
@@ -98,51 +102,8 @@ pub(crate) fn check(status: c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Writes out what C's streams and Fortran's units hold, and syncs every regular file that is open for writing.
-/// Those in a folder with the name `spared` are left alone. An error names the file.
-pub fn sync_all(spared: &OsStr) -> io::Result<()> {
-    // The files whose names the last call has seen to.
-    static NAMED: Mutex<Vec<(u64, PathBuf)>> = Mutex::new(Vec::new());
-    let (units, mut named) = (Units::find(), NAMED.lock().expect("nothing panics under it"));
-    let named_before = std::mem::take(&mut *named);
-    for file in outputs(spared)? {
-        // SAFETY: as in `borrow`, and it is never closed.
-        let handle = ManuallyDrop::new(unsafe { fs::File::from_raw_fd(file.descriptor) });
-        let name = (file.inode, file.path.clone());
-        with_streams_of(file.descriptor, |stream, is_writing| {
-            write_out(stream, is_writing)?;
-            // SAFETY: the stream is lent. glibc drops a buffer that it could not write, so the flush says nothing of that.
-            if unsafe { libc::ferror(stream) } != 0 {
-                return Err(io::Error::other(
-                    "its stream has had an error; call clearerr once that is handled",
-                ));
-            }
-            Ok(())
-        })
-        .and_then(|()| units.as_ref().map_or(Ok(()), |units| units.flush(&file)))
-        .and_then(|()| unless_pointless(handle.sync_data()))
-        .and_then(|()| if named_before.contains(&name) { Ok(()) } else { sync_name(&file) })
-        .map_err(|cause| cannot_write(&file.path, cause))?;
-        named.push(name);
-    }
-    // What is left goes to pipes and the like, for which Fortran keeps nothing back.
-    descriptors_with_output().into_iter().try_for_each(|descriptor| {
-        // A reader that has gone is for the program to judge, as if its own flush had met that.
-        let has_gone =
-            |cause: &io::Error| matches!(cause.raw_os_error(), Some(libc::EPIPE | libc::ECONNRESET));
-        with_unwritten_streams_of(descriptor, write_out)
-            .or_else(|cause| if has_gone(&cause) { Ok(()) } else { Err(cause) })
-            .map_err(|cause| cannot_write(format!("descriptor {descriptor}").as_ref(), cause))
-    })
-}
-
-fn write_out(stream: *mut libc::FILE, is_writing: bool) -> io::Result<()> {
-    // SAFETY: `with_streams_of` has lent the stream.
-    check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
-}
-
 /// Keeps what any language has buffered from reaching the regular files that are open now: each further use of them fails.
-/// The standard streams stay usable for last words, and only lose what C holds. See [`sync_all`] for `spared`.
+/// The standard streams stay usable for last words, and only lose what C holds. See [`sync_all`](crate::files::sync_all) for `spared`.
 pub fn disconnect_all(spared: &OsStr) -> io::Result<()> {
     let dead_end =
         above_standard(|| rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
@@ -164,19 +125,4 @@ pub fn disconnect_all(spared: &OsStr) -> io::Result<()> {
 pub(crate) fn redirect(descriptor: RawFd, target: BorrowedFd) -> io::Result<()> {
     // SAFETY: the number stays open, so its owner may still use and close it.
     check(unsafe { libc::dup3(target.as_raw_fd(), descriptor, libc::O_CLOEXEC) }.min(0))
-}
-
-fn sync_name(file: &OpenFile) -> io::Result<()> {
-    unless_pointless(match fs::File::open(file.path.with_file_name("")) {
-        Ok(folder) => folder.sync_all(),
-        // A folder may allow writing but not reading.
-        Err(_) => rustix::fs::syncfs(borrow(file.descriptor)).map_err(Into::into),
-    })
-}
-
-/// Passes a sync of a descriptor that has been closed meanwhile, or of one of the kernel's own files.
-fn unless_pointless(synced: io::Result<()>) -> io::Result<()> {
-    synced.or_else(|cause| {
-        if matches!(cause.raw_os_error(), Some(libc::EBADF | libc::EINVAL)) { Ok(()) } else { Err(cause) }
-    })
 }

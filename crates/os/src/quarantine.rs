@@ -124,7 +124,9 @@ struct Listing(usize);
 /// at an offset.
 pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>, offspring: Offspring) -> Region {
     ANCESTOR.get_or_init(|| {
-        install();
+        install_handler();
+        // SAFETY: the function is written to run in any child.
+        unsafe { libc::pthread_atfork(None, None, Some(after_fork_in_child)) };
         let Offspring { file, local, guests } = offspring;
         Some(Ancestor { pid: process::id(), file: KnownFile::new(file)?, local, guests })
     });
@@ -188,11 +190,15 @@ fn apply(restraint: fn(&mut Shared) -> bool) {
 }
 
 /// glibc has set its own handler by now, since the process has threads. That leaves the way back from a handler in the action.
+pub(crate) fn install_handler() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(install);
+}
+
 fn install() {
     let mut action = Action::default();
     // SAFETY: the action has the kernel's layout, and the handlers are written to run at any point of the program.
     unsafe {
-        libc::pthread_atfork(None, None, Some(after_fork_in_child));
         libc::syscall(libc::SYS_rt_sigaction, SIGNAL, 0usize, &raw mut action, size_of::<u64>());
         if action.handler > libc::SIG_IGN {
             GLIBCS_HANDLER.store(mem::replace(&mut action.handler, on_signal as Handler as usize), SeqCst);
@@ -204,7 +210,7 @@ fn install() {
 extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has filled `info` in, and glibc's handler has this type.
     unsafe {
-        if !obey(&*info) {
+        if !obey(&*info) && !crate::files::hold::answer(&*info, context) {
             mem::transmute::<usize, Handler>(GLIBCS_HANDLER.load(SeqCst))(signal, info, context);
         }
     }

@@ -5,7 +5,7 @@ use std::ffi::{OsStr, c_int};
 use shoal::raw::{self, Action};
 use shoal_os::bookmarks::Bookmarks;
 use shoal_os::fortran_units::{Connection, Units};
-use shoal_os::{Region, open_files};
+use shoal_os::{Region, files};
 
 use crate::abi::*;
 use crate::error::{Error, Result, fail};
@@ -23,6 +23,8 @@ pub struct Baseline {
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
+    /// The passes' frames lie below it.
+    stack_top: usize,
 }
 
 fn of_system(cause: std::io::Error) -> Error {
@@ -54,6 +56,7 @@ impl Baseline {
             units: Units::find().map_or(Ok(Vec::new()), Units::connections).map_err(of_system)?,
             bookmarks: Bookmarks::take().map_err(of_system)?,
             closed_units: Vec::new(),
+            stack_top: std::ptr::from_ref(std::hint::black_box(&Vec::<u8>::new())).addr(),
         })
     }
 
@@ -99,9 +102,9 @@ impl Baseline {
 
     /// Text that stayed in a buffer would be written at exit, and a unit that stayed connected would keep its position.
     fn write_out_and_close(&mut self, spared: &OsStr) -> std::io::Result<()> {
-        let Some(units) = Units::find() else { return open_files::sync_all(spared) };
+        let Some(units) = Units::find() else { return files::sync_after_a_jump(spared, self.stack_top) };
         units.check_unlocked(spared)?;
-        open_files::sync_all(spared)?;
+        files::sync_after_a_jump(spared, self.stack_top)?;
         self.closed_units.extend(units.close_all_but(&self.units, spared)?);
         self.closed_units.sort_unstable();
         self.closed_units.dedup();

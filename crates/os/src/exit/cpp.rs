@@ -214,7 +214,14 @@ fn for_each_mapping(mut visit: impl FnMut(Range<usize>)) {
     }
 }
 
-fn parse_mapping(line: &[u8]) -> Option<Range<usize>> {
-    let (start, end) = str::from_utf8(line).ok()?.split_once(" rw-p")?.0.split_once('-')?;
+pub(crate) fn mapping_around(address: usize) -> Option<Range<usize>> {
+    let mut found = None;
+    for_each_mapping(|mapping| found = found.take().or(mapping.contains(&address).then_some(mapping)));
+    found
+}
+
+/// A line of the process's `maps`, if it is of a private, writable mapping.
+pub(crate) fn parse_mapping(line: &[u8]) -> Option<Range<usize>> {
+    let (start, end) = line.utf8_chunks().next()?.valid().split_once(" rw-p")?.0.split_once('-')?;
     Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }

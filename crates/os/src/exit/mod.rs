@@ -45,6 +45,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
+pub(crate) use self::activity::walk;
+pub(crate) use self::cpp::{mapping_around, parse_mapping};
+pub(crate) use self::stack::with_room;
 pub use self::appeal::{has_appeal, is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
@@ -55,7 +58,7 @@ pub use self::shield::{hide_crash, may_call, raise_shield};
 pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::{
-    descriptors_with_output, ftrylockfile, funlockfile, with_streams_of, with_unwritten_streams_of,
+    descriptors_with_output, ftrylockfile, funlockfile, is_stream_unused, streams_of, with_streams_of, with_unwritten_streams_of,
 };
 pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{

@@ -43,7 +43,7 @@ macro_rules! wanted {
         }
     }};
 }
-pub(super) use wanted;
+pub(crate) use wanted;
 
 /// The executable or a shared library.
 pub struct Object<'a>(&'a libc::dl_phdr_info, Option<&'a Executable>);
@@ -288,6 +288,12 @@ impl Object<'_> {
 
     /// The places where the loader has stored the address of a function that it imports.
     pub fn import_slots(&self, name: &CStr) -> impl Iterator<Item = usize> {
+        self.imports().filter(move |it| it.0 == name).map(|it| it.1)
+    }
+
+    /// The same for all, with their names.
+    pub fn imports(&self) -> impl Iterator<Item = (&CStr, usize)> {
+        let (symbols, names) = (self.address(DT_SYMTAB), self.address(DT_STRTAB));
         let tables =
             [(DT_JMPREL, DT_PLTRELSZ), (DT_RELA, DT_RELASZ)].into_iter().filter_map(|(table, bytes)| {
                 let first = ptr::with_exposed_provenance::<[usize; 3]>(self.address(table)?);
@@ -296,11 +302,11 @@ impl Object<'_> {
             });
         tables.flatten().filter_map(move |&[place, info, addend]| {
             let index = Some(info >> 32).filter(|&index| index != 0 && addend == 0)?;
-            let symbols = ptr::with_exposed_provenance::<Elf64_Sym>(self.address(DT_SYMTAB)?);
-            let names = ptr::with_exposed_provenance::<c_char>(self.address(DT_STRTAB)?);
+            let symbols = ptr::with_exposed_provenance::<Elf64_Sym>(symbols?);
+            let names = ptr::with_exposed_provenance::<c_char>(names?);
             // SAFETY: and the same symbol, whose name ends in a zero.
             let own_name = unsafe { CStr::from_ptr(names.add((*symbols.add(index)).st_name as usize)) };
-            (own_name == name).then_some(self.base() + place)
+            Some((own_name, self.base() + place))
         })
     }
 
@@ -321,6 +327,11 @@ impl Object<'_> {
         };
         // SAFETY: the array stays while the object is loaded, and the process is about to end.
         unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(first), bytes / size_of::<usize>()) }
+    }
+
+    /// How many objects the loader has unloaded so far.
+    pub fn unloadings(&self) -> u64 {
+        self.0.dlpi_subs
     }
 
     fn base(&self) -> usize {

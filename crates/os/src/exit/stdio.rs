@@ -124,18 +124,33 @@ pub(super) fn save(in_use: Descriptors) {
     }
 }
 
-/// Those for which a stream holds unwritten text. It is for a process that goes on.
-pub(crate) fn descriptors_with_output() -> Vec<c_int> {
+/// What `describe` makes of each stream. It is for a process that goes on.
+fn listed<T>(describe: impl Fn(*mut Stream) -> Option<T>) -> Vec<T> {
     // SAFETY: the list is locked meanwhile, so no stream is freed.
     unsafe {
         _IO_list_lock();
-        let all = streams()
-            .filter(|&it| (*it).descriptor >= 0 && __fpending(it) > 0)
-            .map(|it| (*it).descriptor)
-            .collect();
+        let all = streams().filter_map(describe).collect();
         _IO_list_unlock();
         all
     }
+}
+
+/// Those for which a stream holds unwritten text.
+pub(crate) fn descriptors_with_output() -> Vec<c_int> {
+    // SAFETY: the stream is listed.
+    listed(|it| unsafe { ((*it).descriptor >= 0 && __fpending(it) > 0).then_some((*it).descriptor) })
+}
+
+/// The addresses of a descriptor's streams.
+pub(crate) fn streams_of(descriptor: c_int) -> Vec<usize> {
+    // SAFETY: the stream is listed.
+    listed(|it| unsafe { (*it).descriptor == descriptor }.then_some(it.addr()))
+}
+
+/// Whether a stream has this address, and has never been given a buffer.
+pub(crate) fn is_stream_unused(address: usize) -> bool {
+    // SAFETY: the stream is listed.
+    !listed(|it| (it.addr() == address && unsafe { __fbufsize(it.cast()) } == 0).then_some(())).is_empty()
 }
 
 /// Lends `act` each stream of a descriptor, and says whether that is writing. It is for a process that goes on.

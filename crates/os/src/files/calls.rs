@@ -1,0 +1,135 @@
+//! The C library's calls that open a file or change a name, in the few forms that they have in common.
+
+use std::ffi::{CStr, c_int};
+use std::io::Write;
+use std::ptr;
+
+use libc::{AT_FDCWD, O_APPEND, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+
+use super::changes;
+use crate::interception::{Arguments, Import, imports};
+
+pub static CALLS: &[&Import] = imports! {
+    c"open" => open,
+    c"open64" => open,
+    c"__open_2" => open,
+    c"__open64_2" => open,
+    c"openat" => open_at,
+    c"openat64" => open_at,
+    c"__openat_2" => open_at,
+    c"__openat64_2" => open_at,
+    c"creat" => create,
+    c"creat64" => create,
+    c"fopen" => open_stream,
+    c"fopen64" => open_stream,
+    c"freopen" => open_stream,
+    c"freopen64" => open_stream,
+    c"truncate" => truncate,
+    c"truncate64" => truncate,
+    c"unlink" => |[path, ..]| handle(Call::Remove(Name::new(path))),
+    c"remove" => |[path, ..]| handle(Call::Remove(Name::new(path))),
+    c"rmdir" => |[path, ..]| handle(Call::Remove(Name::new(path))),
+    c"unlinkat" => |[folder, path, ..]| handle(Call::Remove(Name::at(*folder, path))),
+    c"mkdir" => |[path, ..]| handle(Call::Add(Name::new(path))),
+    c"mkdirat" => |[folder, path, ..]| handle(Call::Add(Name::at(*folder, path))),
+    c"link" => |[_, path, ..]| handle(Call::Add(Name::new(path))),
+    c"linkat" => |[_, _, folder, path, ..]| handle(Call::Add(Name::at(*folder, path))),
+    c"symlink" => |[_, path, ..]| handle(Call::Add(Name::new(path))),
+    c"symlinkat" => |[_, folder, path, ..]| handle(Call::Add(Name::at(*folder, path))),
+    c"rename" => |[from, to, ..]| handle(Call::Rename(Name::new(from), Name::new(to))),
+    c"renameat" => rename_at,
+    c"renameat2" => rename_at,
+};
+
+pub enum Call<'a> {
+    /// With the flags of `open`.
+    Open(Name<'a>, c_int),
+    Remove(Name<'a>),
+    /// A folder or a link is made.
+    Add(Name<'a>),
+    Rename(Name<'a>, Name<'a>),
+}
+
+/// An argument that is a path, and the folder from which that starts.
+pub struct Name<'a> {
+    folder: c_int,
+    path: &'a mut usize,
+}
+
+/// Room for any path that the kernel takes.
+pub type PathBuffer = [u8; libc::PATH_MAX as usize];
+
+impl<'a> Name<'a> {
+    fn new(path: &'a mut usize) -> Self {
+        Self { folder: AT_FDCWD, path }
+    }
+
+    fn at(folder: usize, path: &'a mut usize) -> Self {
+        Self { folder: folder as c_int, path }
+    }
+
+    /// It does not allocate. `None` for a path that the call will refuse, or one that is too long once it is absolute.
+    pub fn absolute<'b>(&self, buffer: &'b mut PathBuffer) -> Option<&'b CStr> {
+        // SAFETY: the program has passed it as a path.
+        let path = (*self.path != 0).then(|| unsafe { text(*self.path) })?.to_bytes_with_nul();
+        let mut length = 0;
+        if path[0] != b'/' {
+            let mut link = [0; 40];
+            match self.folder {
+                AT_FDCWD => write!(&mut link[..], "/proc/thread-self/cwd").ok()?,
+                folder => write!(&mut link[..], "/proc/thread-self/fd/{folder}").ok()?,
+            }
+            let link = CStr::from_bytes_until_nul(&link).ok()?;
+            length = rustix::fs::readlinkat_raw(rustix::fs::CWD, link, &mut buffer[..]).ok()? + 1;
+            *buffer.get_mut(length - 1)? = b'/';
+        }
+        buffer.get_mut(length..length + path.len())?.copy_from_slice(path);
+        CStr::from_bytes_until_nul(buffer).ok()
+    }
+}
+
+unsafe fn text<'a>(address: usize) -> &'a CStr {
+    // SAFETY: the caller's promise.
+    unsafe { CStr::from_ptr(ptr::with_exposed_provenance(address)) }
+}
+
+fn handle(call: Call) -> Option<isize> {
+    changes::note(&call);
+    None
+}
+
+fn open([path, flags, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Open(Name::new(path), *flags as c_int))
+}
+
+fn open_at([folder, path, flags, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Open(Name::at(*folder, path), *flags as c_int))
+}
+
+fn create([path, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Open(Name::new(path), O_WRONLY | O_CREAT | O_TRUNC))
+}
+
+fn truncate([path, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Open(Name::new(path), O_WRONLY))
+}
+
+unsafe fn open_stream([path, mode, ..]: &mut Arguments) -> Option<isize> {
+    // SAFETY: the program has passed it as a mode.
+    let mut letters = unsafe { text(*mode) }.to_bytes().iter().take_while(|&&letter| letter != b',');
+    let flags = match letters.next()? {
+        b'w' => O_WRONLY | O_CREAT | O_TRUNC,
+        b'a' => O_WRONLY | O_CREAT | O_APPEND,
+        _ => O_RDONLY,
+    };
+    let flags = letters.fold(flags, |flags, letter| match letter {
+        b'+' => flags & !O_WRONLY | O_RDWR,
+        b'x' => flags | O_EXCL,
+        _ => flags,
+    });
+    handle(Call::Open(Name::new(path), flags))
+}
+
+fn rename_at([from_folder, from, to_folder, to, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Rename(Name::at(*from_folder, from), Name::at(*to_folder, to)))
+}

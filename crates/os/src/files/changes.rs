@@ -1,0 +1,136 @@
+//! The names that the program has opened for writing, made, moved or removed since the last commit.
+//!
+//! A file may be closed long before the commit that covers it, and no list of the kernel's then has it.
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::{fs, io};
+
+use super::calls::{CALLS, Call, Name};
+use super::{cannot_write, unless_pointless};
+use crate::interception::intercept;
+use crate::limits::CHANGED_NAMES_BYTES;
+use crate::open_files::OpenFile;
+
+/// Each entry is a letter for its kind, a path and a zero. It never grows, since a signal handler may open a file.
+struct Log {
+    entries: Vec<u8>,
+    has_overflowed: bool,
+}
+
+static LOG: Mutex<Log> = Mutex::new(Log { entries: Vec::new(), has_overflowed: false });
+
+/// The contents and the name, the name alone, or all that has come to lie under the name.
+const WRITTEN: u8 = b'w';
+const NAMED: u8 = b'n';
+const MOVED_HERE: u8 = b'm';
+
+fn log() -> MutexGuard<'static, Log> {
+    LOG.lock().expect("nothing panics under it")
+}
+
+/// Begins to note them.
+pub fn watch() {
+    log().entries.reserve_exact(CHANGED_NAMES_BYTES);
+    intercept(CALLS);
+}
+
+pub fn note(call: &Call) {
+    let note = |kind, name: &Name| {
+        if let Some(path) = name.absolute(&mut [0; _]) {
+            log().add(kind, path);
+        }
+    };
+    match call {
+        Call::Open(_, flags) if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0 => {}
+        Call::Open(name, _) => note(WRITTEN, name),
+        Call::Remove(name) | Call::Add(name) => note(NAMED, name),
+        Call::Rename(from, to) => {
+            note(NAMED, from);
+            note(MOVED_HERE, to);
+        }
+    }
+}
+
+impl Log {
+    fn entries(entries: &[u8]) -> impl DoubleEndedIterator<Item = (u8, &[u8])> {
+        entries.split(|&byte| byte == 0).filter_map(|entry| entry.split_first()).map(|(&kind, path)| (kind, path))
+    }
+
+    fn add(&mut self, kind: u8, path: &CStr) {
+        /// A model opens the same few files again and again. Looking further back would slow one that opens thousands.
+        const RECENT: usize = 64;
+        if Self::entries(&self.entries).rev().take(RECENT).any(|entry| entry == (kind, path.to_bytes())) {
+            return;
+        }
+        if self.entries.len() + path.count_bytes() + 2 > self.entries.capacity() {
+            self.has_overflowed = true;
+            return;
+        }
+        self.entries.push(kind);
+        self.entries.extend(path.to_bytes_with_nul());
+    }
+}
+
+/// Syncs those, and the files that are `closed`, with their folders. The `open` files are the caller's to sync.
+pub fn sync(closed: Vec<PathBuf>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
+    let (entries, has_overflowed) = {
+        let mut log = log();
+        (Vec::from_iter(log.entries.drain(..)), std::mem::take(&mut log.has_overflowed))
+    };
+    if has_overflowed {
+        rustix::fs::sync();
+    }
+    let noted = Log::entries(&entries).map(|(kind, path)| (kind, OsStr::from_bytes(path).into()));
+    let mut folders = BTreeSet::new();
+    for (kind, path) in BTreeSet::<(u8, PathBuf)>::from_iter(noted.chain(closed.into_iter().map(|it| (WRITTEN, it)))) {
+        if path.iter().any(|name| name == spared) {
+            continue;
+        }
+        // A symbolic link may lead to a new file in another folder.
+        let target = if kind == NAMED { None } else { fs::canonicalize(&path).ok() };
+        if let Some(target) = &target {
+            sync_contents(target, kind == MOVED_HERE, open).map_err(|cause| cannot_write(target, cause))?;
+        }
+        let name = target.filter(|_| kind == WRITTEN).unwrap_or(path);
+        folders.extend(name.parent().map(Path::to_owned));
+    }
+    folders.iter().try_for_each(|folder| sync_path(folder).map_err(|cause| cannot_write(folder, cause)))
+}
+
+fn sync_contents(path: &Path, has_moved: bool, open: &[OpenFile]) -> io::Result<()> {
+    let Ok(facts) = fs::metadata(path) else { return Ok(()) };
+    // To open and close one that is still open would drop the program's locks on it.
+    match open.iter().find(|file| (file.device, file.inode) == (facts.dev(), facts.ino())) {
+        Some(file) if file.is_writable() => Ok(()),
+        Some(file) => super::sync_descriptor(file),
+        None if facts.is_file() => sync_path(path),
+        // The names of the files in it are out of date.
+        None if facts.is_dir() && has_moved => sync_file_system(path),
+        None => Ok(()),
+    }
+}
+
+/// For a file or a folder, which may have gone, or may allow writing but not reading.
+pub fn sync_path(path: &Path) -> io::Result<()> {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, StaleNetworkFileHandle};
+    match open(path) {
+        Ok(file) => unless_pointless(file.sync_all()),
+        Err(cause) if matches!(cause.kind(), NotFound | NotADirectory | StaleNetworkFileHandle) => Ok(()),
+        Err(cause) if cause.kind() == PermissionDenied => sync_file_system(path),
+        Err(cause) => Err(cause),
+    }
+}
+
+fn sync_file_system(path: &Path) -> io::Result<()> {
+    let mut folders = path.ancestors().filter(|it| it.is_dir()).flat_map(open);
+    folders.next().map_or(Ok(()), |folder| Ok(rustix::fs::syncfs(folder)?))
+}
+
+fn open(path: &Path) -> io::Result<fs::File> {
+    crate::descriptor::above_standard(|| fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path))
+}

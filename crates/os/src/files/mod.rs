@@ -1,0 +1,166 @@
+//! The program's own files in the resilient loop. Nothing that was written before a commit is written again, so a commit
+//! makes all of it as safe as the checkpoint.
+//!
+//! [`sync_all`] goes from the outermost buffer to the disk: Python's objects, the libraries of NetCDF and HDF5, C++'s streams,
+//! C's streams, Fortran's units, the open files, and those that have been closed. It loads no library.
+
+mod calls;
+mod changes;
+mod cpp;
+mod formats;
+pub(crate) mod hold;
+mod python;
+
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::path::{PathBuf};
+use std::sync::{Mutex, Once};
+use std::{io, mem};
+
+use self::formats::Libraries;
+use self::python::Python;
+use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
+use crate::fortran_units::Units;
+use crate::interception::unseen;
+use crate::open_files::{OpenFile, cannot_write, check, list_regular, outputs};
+
+/// The files that were open for writing at the last commit, and whether their names are on the disk.
+static OPEN_BEFORE: Mutex<Vec<(u64, PathBuf, bool)>> = Mutex::new(Vec::new());
+
+/// From now on a commit also covers the files that are closed before it.
+pub fn watch() -> io::Result<()> {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(changes::watch);
+    let open = outputs(OsStr::new(""))?.map(|file| (file.inode, file.path, false));
+    OPEN_BEFORE.lock().expect("nothing panics under it").extend(open);
+    Ok(())
+}
+
+/// Writes out what any language or library has buffered, and syncs every regular file that has been written since the last call.
+/// Those in a folder with the name `spared` are left alone. An error names the file.
+///
+/// All ranks call it, since it makes collective calls for parallel files.
+pub fn sync_all(spared: &OsStr) -> io::Result<()> {
+    sync(spared, true, &(0..0))
+}
+
+/// The same for a rank that has jumped out of a pass, with its stack down to `top`. The libraries may have been left half way.
+pub fn sync_after_a_jump(spared: &OsStr, top: usize) -> io::Result<()> {
+    let stack = crate::exit::mapping_around(top).map_or(top, |stack| stack.start)..top;
+    sync(spared, false, &stack)
+}
+
+fn sync(spared: &OsStr, with_libraries: bool, dead: &Range<usize>) -> io::Result<()> {
+    unseen(|| {
+        let open = list_regular(spared)?;
+        let outputs = Vec::from_iter(open.iter().filter(|file| file.is_output()).cloned());
+        // NetCDF, HDF5 and Python write straight to a descriptor.
+        let (units, mut bare) = (Units::find(), Vec::new());
+        for file in outputs.iter().filter(|file| file.descriptor > libc::STDERR_FILENO) {
+            if streams_of(file.descriptor).is_empty() && units.as_ref().is_none_or(|it| it.unit_of(file).is_none()) {
+                bare.push(file);
+            }
+        }
+        let python = Python::lock();
+        if let Some(python) = &python {
+            let descriptors = Vec::from_iter(bare.iter().map(|file| file.descriptor));
+            python.flush(&descriptors).map_err(|(descriptor, cause)| blame(descriptor, cause))?;
+        }
+        if with_libraries {
+            flush_libraries(&bare, &open)?;
+        }
+        flush_cpp(&outputs, dead)?;
+        drop(python);
+        flush_streams(&outputs, units.as_ref())?;
+        sync_files(outputs, &open, spared)
+    })
+}
+
+fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
+    let formatted = open.iter().find(|file| file.is_output() && formats::format_of(file).is_some());
+    // A new file is empty for as long as its library has buffered all of it.
+    let Some(likeliest) = formatted.or(bare.first().copied()) else { return Ok(()) };
+    let libraries = Libraries::find();
+    bare.iter().try_for_each(|file| libraries.check_known(file))?;
+    if libraries.code.is_empty() {
+        return Ok(());
+    }
+    let _hold = hold::hold_others(&libraries.code).map_err(|cause| cannot_write(&likeliest.path, cause))?;
+    // SAFETY: the other threads are held outside.
+    unsafe { libraries.flush(open) }
+}
+
+fn flush_cpp(outputs: &[OpenFile], dead: &Range<usize>) -> io::Result<()> {
+    let buffers = cpp::unwritten(outputs, dead)?;
+    let Some(first) = buffers.first() else { return Ok(()) };
+    let code = Vec::from_iter(buffers.iter().map(cpp::Buffer::code));
+    let _hold = hold::hold_others(&code).map_err(|cause| blame(first.descriptor, cause))?;
+    // Another thread may have closed one meanwhile.
+    cpp::unwritten(outputs, dead)?.iter().try_for_each(|buffer| {
+        // SAFETY: the other threads are held.
+        unless_reader_has_gone(unsafe { buffer.write_out() }).map_err(|cause| blame(buffer.descriptor, cause))
+    })
+}
+
+/// C's, and Fortran's units. Both have locks.
+fn flush_streams(outputs: &[OpenFile], units: Option<&Units>) -> io::Result<()> {
+    for file in outputs {
+        with_streams_of(file.descriptor, |stream, is_writing| {
+            write_out(stream, is_writing)?;
+            // SAFETY: the stream is lent. glibc drops a buffer that it could not write, so the flush says nothing of that.
+            if unsafe { libc::ferror(stream) } != 0 {
+                return Err(io::Error::other("its stream has had an error; call clearerr once that is handled"));
+            }
+            Ok(())
+        })
+        .and_then(|()| units.map_or(Ok(()), |units| units.flush(file)))
+        .map_err(|cause| cannot_write(&file.path, cause))?;
+    }
+    // What is left goes to pipes and the like, for which Fortran keeps nothing back.
+    descriptors_with_output().into_iter().try_for_each(|descriptor| {
+        unless_reader_has_gone(with_unwritten_streams_of(descriptor, write_out)).map_err(|cause| blame(descriptor, cause))
+    })
+}
+
+fn write_out(stream: *mut libc::FILE, is_writing: bool) -> io::Result<()> {
+    // SAFETY: `with_streams_of` has lent the stream.
+    check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
+}
+
+fn sync_files(outputs: Vec<OpenFile>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
+    let mut before = mem::take(&mut *OPEN_BEFORE.lock().expect("nothing panics under it"));
+    for file in &outputs {
+        let is_named = before.iter().any(|it| (it.0, &it.1, it.2) == (file.inode, &file.path, true));
+        sync_descriptor(file)
+            .and_then(|()| if is_named { Ok(()) } else { changes::sync_path(&file.path.with_file_name("")) })
+            .map_err(|cause| cannot_write(&file.path, cause))?;
+    }
+    before.retain(|it| !outputs.iter().any(|file| (it.0, &it.1) == (file.inode, &file.path)));
+    *OPEN_BEFORE.lock().expect("nothing panics under it") = outputs.into_iter().map(|it| (it.inode, it.path, true)).collect();
+    changes::sync(before.into_iter().map(|it| it.1).collect(), open, spared)
+}
+
+fn sync_descriptor(file: &OpenFile) -> io::Result<()> {
+    // SAFETY: it takes no pointer.
+    unless_pointless(check(unsafe { libc::fdatasync(file.descriptor) }))
+}
+
+fn blame(descriptor: RawFd, cause: io::Error) -> io::Error {
+    let path = std::fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok().filter(|it| it.is_absolute());
+    cannot_write(&path.unwrap_or_else(|| format!("descriptor {descriptor}").into()), cause)
+}
+
+/// A reader that has gone is for the program to judge, as if its own flush had met that.
+fn unless_reader_has_gone(written: io::Result<()>) -> io::Result<()> {
+    passing(written, [libc::EPIPE, libc::ECONNRESET])
+}
+
+/// Passes a sync of a descriptor that has been closed meanwhile, or of one of the kernel's own files.
+fn unless_pointless(synced: io::Result<()>) -> io::Result<()> {
+    passing(synced, [libc::EBADF, libc::EINVAL])
+}
+
+fn passing(result: io::Result<()>, harmless: [i32; 2]) -> io::Result<()> {
+    result.or_else(|cause| if cause.raw_os_error().is_some_and(|it| harmless.contains(&it)) { Ok(()) } else { Err(cause) })
+}

@@ -1,0 +1,194 @@
+//! Seeing the program's calls of the C library, whichever language or library makes them.
+//!
+//! Each loaded object calls an imported function through a slot in its own table. The slot is given the address of a stub,
+//! which asks a [`Handler`] and then jumps on. So nothing of Shoal's is on the stack during the call, the order of linking
+//! does not matter, and a program that has no resilient loop is never touched. A library that is loaded later is reached by
+//! way of `dlsym`, which is therefore intercepted too.
+
+use std::arch::naked_asm;
+use std::cell::Cell;
+use std::ffi::CStr;
+use std::ptr;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use rustix::mm::{MprotectFlags, mprotect};
+
+use crate::exit::objects::{self, Listing, Object};
+
+/// The words that a call passes in registers. A handler may change them.
+pub(crate) type Arguments = [usize; 6];
+
+/// Runs just before a call, perhaps in a signal handler. With `Some`, the call is not made and returns that.
+pub(crate) type Handler = unsafe fn(&mut Arguments) -> Option<isize>;
+
+/// A function that can be intercepted.
+pub(crate) struct Import {
+    pub name: &'static CStr,
+    pub handler: Handler,
+    pub stub: unsafe extern "C" fn(),
+    pub real: AtomicUsize,
+}
+
+/// Makes a slice of [`Import`]s, from names and their handlers.
+macro_rules! imports {
+    ($($name:literal => $handler:expr,)*) => {
+        &[$({
+            #[unsafe(naked)]
+            unsafe extern "C" fn stub() {
+                #[cfg(target_arch = "x86_64")]
+                std::arch::naked_asm!("lea r11, [rip + {}]; jmp {}", sym IMPORT, sym $crate::interception::enter);
+                #[cfg(not(target_arch = "x86_64"))]
+                std::arch::naked_asm!(
+                    "adrp x9, {0}; add x9, x9, :lo12:{0}; b {1}", sym IMPORT, sym $crate::interception::enter
+                );
+            }
+            static IMPORT: $crate::interception::Import = $crate::interception::Import {
+                name: $name,
+                handler: $handler,
+                stub,
+                real: std::sync::atomic::AtomicUsize::new(0),
+            };
+            &IMPORT
+        },)*]
+    };
+}
+pub(crate) use imports;
+
+struct State {
+    imports: Vec<&'static Import>,
+    /// The first addresses of the objects whose slots are done, and the loader's count of unloadings at that time.
+    done: Vec<usize>,
+    unloadings: u64,
+}
+
+static STATE: Mutex<State> = Mutex::new(State { imports: Vec::new(), done: Vec::new(), unloadings: 0 });
+
+/// A child from `fork` inherits the slots, and may find any lock taken. Its calls are let through.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    static IS_UNSEEN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// From now on the handlers see the calls of these functions.
+pub(crate) fn intercept(imports: &'static [&'static Import]) {
+    static LOOK_UP: &[&Import] = imports! {
+        c"dlsym" => |_| {
+            reach_new_objects();
+            None
+        },
+    };
+    let all = || imports.iter().chain(LOOK_UP).copied();
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        for import in all().filter(|import| import.real.load(Acquire) == 0) {
+            import.real.store(object.function(import.name).unwrap_or(0), Release);
+        }
+    });
+    PROCESS.store(std::process::id(), Release);
+    let mut state = STATE.lock().expect("nothing panics under it");
+    state.imports.extend(all().filter(|import| import.real.load(Acquire) != 0));
+    state.done.clear();
+    drop(state);
+    reach_new_objects();
+}
+
+/// No handler sees the calls that this thread makes in `work`.
+pub(crate) fn unseen<T>(work: impl FnOnce() -> T) -> T {
+    let before = IS_UNSEEN.replace(true);
+    let result = work();
+    IS_UNSEEN.set(before);
+    result
+}
+
+fn reach_new_objects() {
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        let mut state = STATE.lock().expect("nothing panics under it");
+        if std::mem::replace(&mut state.unloadings, object.unloadings()) != object.unloadings() {
+            state.done.clear();
+        }
+        if state.done.contains(&object.span().start) {
+            return;
+        }
+        state.done.push(object.span().start);
+        for (name, slot) in object.imports() {
+            if let Some(import) = state.imports.iter().find(|import| import.name == name) {
+                divert(object, slot, import);
+            }
+        }
+    });
+}
+
+/// Leaves a slot alone that has been given some other function. One that is yet to be bound points into its own object.
+fn divert(object: &Object, slot: usize, import: &Import) {
+    let mut writable = object.headers().iter().filter(|it| it.p_flags & libc::PF_W != 0);
+    if !writable.any(|it| object.place(it.p_vaddr, it.p_memsz).contains(&slot)) {
+        return;
+    }
+    // SAFETY: a slot is an aligned word, and its object stays while the loader's list is locked.
+    let word = unsafe { AtomicUsize::from_ptr(ptr::with_exposed_provenance_mut(slot)) };
+    let (present, stub) = (word.load(Acquire), import.stub as usize);
+    if present == stub || present != import.real.load(Acquire) && !object.span().contains(&present) {
+        return;
+    }
+    let page_of = |address: usize| address - address % rustix::param::page_size();
+    let is_sealed =
+        object.segments(libc::PT_GNU_RELRO).any(|it| (page_of(it.start)..page_of(it.end)).contains(&slot));
+    let allow = |access| {
+        // SAFETY: the page stays readable, and the loader has finished with it.
+        !is_sealed || unsafe { mprotect(ptr::with_exposed_provenance_mut(page_of(slot)), 1, access) }.is_ok()
+    };
+    if allow(MprotectFlags::READ | MprotectFlags::WRITE) {
+        word.store(stub, Release);
+        allow(MprotectFlags::READ);
+    }
+}
+
+/// Returns the function to jump to.
+unsafe extern "C" fn decide(arguments: &mut Arguments, import: &Import) -> usize {
+    extern "C" fn give_back(result: isize) -> isize {
+        result
+    }
+    let is_seen =
+        crate::process::is_program_thread() && !IS_UNSEEN.get() && PROCESS.load(Acquire) == std::process::id();
+    // SAFETY: the arguments are those of the function that the handler was written for. A thread's `errno` is always there.
+    unsafe {
+        let errno = *libc::__errno_location();
+        if is_seen && let Some(result) = unseen(|| (import.handler)(arguments)) {
+            arguments[0] = result.cast_unsigned();
+            return give_back as *const () as usize;
+        }
+        *libc::__errno_location() = errno;
+    }
+    import.real.load(Acquire)
+}
+
+/// Where every stub goes, with its [`Import`] in a scratch register. None of the functions takes a floating-point argument.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn enter() {
+    #[cfg(target_arch = "x86_64")]
+    naked_asm!(
+        ".cfi_startproc",
+        "push rax; push r9; push r8; push rcx; push rdx; push rsi; push rdi",
+        ".cfi_adjust_cfa_offset 56",
+        "mov rdi, rsp; mov rsi, r11; call {}; mov r11, rax",
+        "pop rdi; pop rsi; pop rdx; pop rcx; pop r8; pop r9; pop rax",
+        ".cfi_adjust_cfa_offset -56",
+        "jmp r11",
+        ".cfi_endproc",
+        sym decide,
+    );
+    #[cfg(not(target_arch = "x86_64"))]
+    naked_asm!(
+        ".cfi_startproc",
+        "stp x0, x1, [sp, #-64]!; stp x2, x3, [sp, #16]; stp x4, x5, [sp, #32]; str x30, [sp, #48]",
+        ".cfi_adjust_cfa_offset 64; .cfi_rel_offset x30, 48",
+        "mov x0, sp; mov x1, x9; bl {}; mov x16, x0",
+        "ldr x30, [sp, #48]; ldp x4, x5, [sp, #32]; ldp x2, x3, [sp, #16]; ldp x0, x1, [sp], #64",
+        ".cfi_adjust_cfa_offset -64; .cfi_restore x30",
+        "br x16",
+        ".cfi_endproc",
+        sym decide,
+    );
+}
