@@ -275,7 +275,7 @@ PIP := build/python/bin/pip --quiet --disable-pip-version-check
 mpi4py: $(MPI4PY)/built
 $(MPI4PY)/built: | all
 	python3 -m venv build/python
-	$(PIP) install numpy cython setuptools wheel
+	$(PIP) install numpy cython setuptools wheel h5py netCDF4
 	$(PIP) download --no-deps --no-binary mpi4py --no-build-isolation --dest build/python mpi4py==4.1.2
 	tar -xf $(MPI4PY).tar.gz -C build/python
 	MPI4PY_BUILD_MPICC=$(abspath $(STAGE))/bin/mpicc CFLAGS=-O0 $(PIP) install --no-build-isolation $(MPI4PY)

@@ -150,8 +150,9 @@ unsafe extern "C" fn decide(arguments: &mut Arguments, import: &Import) -> usize
     extern "C" fn give_back(result: isize) -> isize {
         result
     }
-    let is_seen =
-        crate::process::is_program_thread() && !IS_UNSEEN.get() && PROCESS.load(Acquire) == std::process::id();
+    let is_seen = crate::process::is_program_thread()
+        && !IS_UNSEEN.get()
+        && PROCESS.load(Acquire) == std::process::id();
     // SAFETY: the arguments are those of the function that the handler was written for. A thread's `errno` is always there.
     unsafe {
         let errno = *libc::__errno_location();

@@ -2,6 +2,7 @@
 
 #[path = ""]
 pub mod long {
+    mod buffers;
     mod checkpoints;
     mod joining;
     mod mishaps;

@@ -44,21 +44,22 @@ use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
-pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub(crate) use self::activity::walk;
-pub(crate) use self::cpp::{mapping_around, parse_mapping};
-pub(crate) use self::stack::with_room;
+pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub use self::appeal::{has_appeal, is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};
+pub(crate) use self::cpp::{mapping_around, parse_mapping};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, may_call, raise_shield};
+pub(crate) use self::stack::with_room;
 pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::{
-    descriptors_with_output, ftrylockfile, funlockfile, is_stream_unused, streams_of, with_streams_of, with_unwritten_streams_of,
+    descriptors_with_output, ftrylockfile, funlockfile, is_stream_unused, streams_of, with_streams_of,
+    with_unwritten_streams_of,
 };
 pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, OsStr};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use super::calls::{CALLS, Call, Name};
 use super::{cannot_write, unless_pointless};
 use crate::interception::intercept;
 use crate::limits::CHANGED_NAMES_BYTES;
-use crate::open_files::OpenFile;
+use crate::open_files::{OpenFile, check};
 
 /// Each entry is a letter for its kind, a path and a zero. It never grows, since a signal handler may open a file.
 struct Log {
@@ -58,7 +59,10 @@ pub fn note(call: &Call) {
 
 impl Log {
     fn entries(entries: &[u8]) -> impl DoubleEndedIterator<Item = (u8, &[u8])> {
-        entries.split(|&byte| byte == 0).filter_map(|entry| entry.split_first()).map(|(&kind, path)| (kind, path))
+        entries
+            .split(|&byte| byte == 0)
+            .filter_map(|entry| entry.split_first())
+            .map(|(&kind, path)| (kind, path))
     }
 
     fn add(&mut self, kind: u8, path: &CStr) {
@@ -87,7 +91,9 @@ pub fn sync(closed: Vec<PathBuf>, open: &[OpenFile], spared: &OsStr) -> io::Resu
     }
     let noted = Log::entries(&entries).map(|(kind, path)| (kind, OsStr::from_bytes(path).into()));
     let mut folders = BTreeSet::new();
-    for (kind, path) in BTreeSet::<(u8, PathBuf)>::from_iter(noted.chain(closed.into_iter().map(|it| (WRITTEN, it)))) {
+    for (kind, path) in
+        BTreeSet::<(u8, PathBuf)>::from_iter(noted.chain(closed.into_iter().map(|it| (WRITTEN, it))))
+    {
         if path.iter().any(|name| name == spared) {
             continue;
         }
@@ -128,9 +134,14 @@ pub fn sync_path(path: &Path) -> io::Result<()> {
 
 fn sync_file_system(path: &Path) -> io::Result<()> {
     let mut folders = path.ancestors().filter(|it| it.is_dir()).flat_map(open);
-    folders.next().map_or(Ok(()), |folder| Ok(rustix::fs::syncfs(folder)?))
+    folders.next().map_or(Ok(()), |folder| {
+        // SAFETY: it takes no pointer.
+        check(unsafe { libc::syncfs(folder.as_raw_fd()) })
+    })
 }
 
 fn open(path: &Path) -> io::Result<fs::File> {
-    crate::descriptor::above_standard(|| fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path))
+    crate::descriptor::above_standard(|| {
+        fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
+    })
 }

@@ -66,19 +66,20 @@ impl Buffer {
     /// No other thread may have run since it was found.
     pub unsafe fn write_out(&self) -> io::Result<()> {
         // SAFETY: the buffer is alive, and the function is its `sync`.
-        let status = unsafe { mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(self.sync)(self.address) };
+        let status =
+            unsafe { mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(self.sync)(self.address) };
         crate::open_files::check(status)
     }
 }
 
 /// Those that hold text for these files, or for standard output or error. Any that lie in `dead` memory are forgotten for good.
 pub fn unwritten(files: &[OpenFile], dead: &Range<usize>) -> io::Result<Vec<Buffer>> {
-    let files = files.iter().map(|file| (file.descriptor, file.inode)).filter(|it| it.0 > libc::STDERR_FILENO);
+    let files =
+        files.iter().map(|file| (file.descriptor, file.inode)).filter(|it| it.0 > libc::STDERR_FILENO);
     let streams = Vec::from_iter(
-        [(libc::STDOUT_FILENO, 0), (libc::STDERR_FILENO, 0)]
-            .into_iter()
-            .chain(files)
-            .flat_map(|(descriptor, inode)| streams_of(descriptor).into_iter().map(move |it| (it, descriptor, inode))),
+        [(libc::STDOUT_FILENO, 0), (libc::STDERR_FILENO, 0)].into_iter().chain(files).flat_map(
+            |(descriptor, inode)| streams_of(descriptor).into_iter().map(move |it| (it, descriptor, inode)),
+        ),
     );
     let mut known = KNOWN.lock().expect("nothing panics under it");
     known.retain(|stream, _| streams.contains(stream));
@@ -87,7 +88,9 @@ pub fn unwritten(files: &[OpenFile], dead: &Range<usize>) -> io::Result<Vec<Buff
     }
     let memory = Memory::open()?;
     known.retain(|&stream, buffers| {
-        buffers.iter().all(|it| memory.buffer(it.address, it.class, stream).is_some_and(|now| now.sync == it.sync))
+        buffers
+            .iter()
+            .all(|it| memory.buffer(it.address, it.class, stream).is_some_and(|now| now.sync == it.sync))
     });
     let new = Vec::from_iter(streams.into_iter().filter(|stream| !known.contains_key(stream)));
     if !new.is_empty() {
@@ -96,8 +99,9 @@ pub fn unwritten(files: &[OpenFile], dead: &Range<usize>) -> io::Result<Vec<Buff
         known.extend(new.iter().map(|&stream| (stream, buffers_of(stream))));
     }
     known.values_mut().for_each(|buffers| buffers.retain(|it| !dead.contains(&it.address)));
-    let has_text =
-        |it: &&Buffer| memory.read::<[usize; 2]>(it.address + it.class.text).is_some_and(|[start, end]| start < end);
+    let has_text = |it: &&Buffer| {
+        memory.read::<[usize; 2]>(it.address + it.class.text).is_some_and(|[start, end]| start < end)
+    };
     Ok(known.values().flatten().filter(has_text).copied().collect())
 }
 
@@ -107,11 +111,15 @@ fn search(memory: &Memory, streams: &[Stream]) -> io::Result<Vec<(Stream, Buffer
         has_llvms |= object.is_named("libc++.");
         // Every copy of GNU's library imports both, also one that has been linked into something else.
         if [c"writev", c"fileno"].iter().all(|name| object.import_slots(name).next().is_some()) {
-            let data = object.headers().iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0);
+            let data = object
+                .headers()
+                .iter()
+                .filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0);
             static_data.extend(data.map(|it| object.place(it.p_vaddr, it.p_memsz)));
         }
     });
-    let (standard, mut others): (Vec<Stream>, Vec<Stream>) = streams.iter().partition(|it| it.1 <= libc::STDERR_FILENO);
+    let (standard, mut others): (Vec<Stream>, Vec<Stream>) =
+        streams.iter().partition(|it| it.1 <= libc::STDERR_FILENO);
     // GNU's library uses only the descriptor of its C stream.
     others.retain(|stream| has_llvms || !static_data.is_empty() && is_stream_unused(stream.0));
     let mut found = Vec::new();
@@ -131,7 +139,8 @@ fn search(memory: &Memory, streams: &[Stream]) -> io::Result<Vec<(Stream, Buffer
 /// The private, writable ones. Small ones come first: stacks, static data and young heaps are likelier than the program's arrays.
 fn mappings() -> io::Result<Vec<Range<usize>>> {
     let maps = fs::read("/proc/self/maps")?;
-    let mut mappings = Vec::from_iter(maps.split(|&byte| byte == b'\n').filter_map(crate::exit::parse_mapping));
+    let mut mappings =
+        Vec::from_iter(maps.split(|&byte| byte == b'\n').filter_map(crate::exit::parse_mapping));
     mappings.retain(|mapping| mapping.len() <= LARGEST_SEARCHED_MAPPING_BYTES);
     mappings.sort_by_key(Range::len);
     Ok(mappings)
@@ -151,16 +160,27 @@ impl Memory {
     }
 
     /// The buffer at `address`, if there is one of that class, or of one derived from it, and it holds `stream`.
-    fn buffer(&self, address: usize, class: &'static Class, (stream, descriptor, _): Stream) -> Option<Buffer> {
+    fn buffer(
+        &self,
+        address: usize,
+        class: &'static Class,
+        (stream, descriptor, _): Stream,
+    ) -> Option<Buffer> {
         const SYNC: usize = 6;
         const GENERATIONS: usize = 4;
-        let virtuals = self.read::<usize>(address).filter(|_| self.read(address + class.stream) == Some(stream))?;
+        let virtuals =
+            self.read::<usize>(address).filter(|_| self.read(address + class.stream) == Some(stream))?;
         // A class's record precedes its virtual functions. It has a name, and then any base class's record.
         let mut record: usize = self.read(virtuals.checked_sub(WORD_BYTES)?)?;
         for _ in 0..GENERATIONS {
             let [_, name, base] = self.read::<[usize; 3]>(record)?;
             if self.read::<[u8; 24]>(name)?.starts_with(class.name) {
-                return Some(Buffer { descriptor, address, class, sync: self.read(virtuals + SYNC * WORD_BYTES)? });
+                return Some(Buffer {
+                    descriptor,
+                    address,
+                    class,
+                    sync: self.read(virtuals + SYNC * WORD_BYTES)?,
+                });
             }
             record = base;
         }
@@ -179,7 +199,8 @@ impl Memory {
         if found.len() >= enough {
             return Ok(());
         }
-        let (page_bytes, page_table) = (rustix::param::page_size(), above_standard(|| File::open("/proc/self/pagemap"))?);
+        let (page_bytes, page_table) =
+            (rustix::param::page_size(), above_standard(|| File::open("/proc/self/pagemap"))?);
         let addresses = || streams.iter().map(|stream| stream.0);
         let span = addresses().min().unwrap_or(0)..=addresses().max().unwrap_or(0);
         let (mut words, mut pages) = (vec![0usize; SEARCH_PIECE_BYTES / WORD_BYTES], Vec::new());
@@ -190,7 +211,9 @@ impl Memory {
             pages.resize(SEARCH_PIECE_BYTES.min(range.end - first).div_ceil(page_bytes), 0u64);
             page_table.read_exact_at(pages.as_mut_bytes(), (first / page_bytes * size_of::<u64>()) as u64)?;
             let mut next = first;
-            for run in pages.chunk_by(|a, b| (a & IS_PRESENT_OR_SWAPPED == 0) == (b & IS_PRESENT_OR_SWAPPED == 0)) {
+            for run in
+                pages.chunk_by(|a, b| (a & IS_PRESENT_OR_SWAPPED == 0) == (b & IS_PRESENT_OR_SWAPPED == 0))
+            {
                 let start = next;
                 next += run.len() * page_bytes;
                 let words = &mut words[..(next - start) / WORD_BYTES];
@@ -206,7 +229,8 @@ impl Memory {
                 words.fill(0);
                 std::hint::black_box(words);
                 for (place, stream) in hits {
-                    let buffer = CLASSES.iter().find_map(|class| self.buffer(place - class.stream, class, stream));
+                    let buffer =
+                        CLASSES.iter().find_map(|class| self.buffer(place - class.stream, class, stream));
                     found.extend(buffer.map(|buffer| (stream, buffer)));
                 }
             }

@@ -39,8 +39,6 @@ loaded_functions!(Hdf5 {
     fn H5Fflush(i64, c_int) -> c_int;
 });
 
-
-
 type NameBuffer = [u8; 2 * libc::PATH_MAX as usize];
 
 /// A copy of a library. One kind may call those after it, so they are flushed in this order.
@@ -75,7 +73,8 @@ impl Libraries {
             });
             found
         });
-        let (mut found, mut is_executable) = (Self { all: LINKED_IN.all.clone(), code: LINKED_IN.code.clone() }, true);
+        let (mut found, mut is_executable) =
+            (Self { all: LINKED_IN.all.clone(), code: LINKED_IN.code.clone() }, true);
         objects::for_each(Listing::Locked, None, &mut |object| {
             if !std::mem::take(&mut is_executable) {
                 found.add(object);
@@ -99,7 +98,9 @@ impl Libraries {
     pub fn check_known(&self, file: &OpenFile) -> io::Result<()> {
         let writes = |format| self.all.iter().any(|it| matches!(it, Library::Hdf5(_)) == (format == "HDF5"));
         let Some(format) = format_of(file).filter(|&format| !writes(format)) else { return Ok(()) };
-        let advice = format!("the program hides the functions of its {format} library; close the file before each commit");
+        let advice = format!(
+            "the program hides the functions of its {format} library; close the file before each commit"
+        );
         Err(cannot_write(&file.path, io::Error::other(advice)))
     }
 
@@ -117,7 +118,9 @@ impl Libraries {
         }
         datasets.sort_by_cached_key(|it| (it.library.stage(), it.path.clone()));
         // SAFETY: likewise.
-        datasets.iter().try_for_each(|it| unsafe { it.flush() }.map_err(|cause| cannot_write(&it.path, io::Error::other(cause))))
+        datasets.iter().try_for_each(|it| {
+            unsafe { it.flush() }.map_err(|cause| cannot_write(&it.path, io::Error::other(cause)))
+        })
     }
 }
 
@@ -141,7 +144,8 @@ fn path_in(name: &NameBuffer) -> PathBuf {
 /// Whether the process has this file open, and only for reading. A file that has been renamed is not found, and so is flushed.
 fn is_only_read(path: &Path, open: &[OpenFile]) -> bool {
     let Ok(facts) = fs::metadata(path) else { return false };
-    let mut descriptors = open.iter().filter(|it| (it.device, it.inode) == (facts.dev(), facts.ino())).peekable();
+    let mut descriptors =
+        open.iter().filter(|it| (it.device, it.inode) == (facts.dev(), facts.ino())).peekable();
     descriptors.peek().is_some() && !descriptors.any(OpenFile::is_writable)
 }
 
@@ -171,7 +175,6 @@ impl NetCdf {
     unsafe fn list(self, open: &[OpenFile]) -> io::Result<Vec<(PathBuf, i64)>> {
         /// HDF4, and the two kinds of remote data.
         const ONLY_READ: [c_int; 3] = [3, 5, 6];
-        const NC_WRITE: c_int = 0x1;
         const NC_DISKLESS: c_int = 0x8;
         const NC_PERSIST: c_int = 0x4000;
         const NC_INMEMORY: c_int = 0x8000;
@@ -189,8 +192,9 @@ impl NetCdf {
                 continue;
             }
             let path = path_in(&name);
-            if mode & (NC_DISKLESS | NC_PERSIST | NC_WRITE) == NC_DISKLESS | NC_PERSIST | NC_WRITE {
-                let advice = "NetCDF writes a diskless file only as it is closed; close it before each commit";
+            if mode & (NC_DISKLESS | NC_PERSIST) == NC_DISKLESS | NC_PERSIST {
+                let advice =
+                    "NetCDF writes a diskless file only as it is closed; close it before each commit";
                 return Err(cannot_write(&path, io::Error::other(advice)));
             }
             if mode & (NC_DISKLESS | NC_INMEMORY) == 0 && !is_only_read(&path, open) {
@@ -262,7 +266,9 @@ impl Dataset {
                 }
                 Library::PnetCdf(it) => sync_netcdf(id, [it.ncmpi_enddef, it.ncmpi_sync, it.ncmpi_redef]),
                 // It does nothing for a file that is only read.
-                Library::Hdf5(it) if (it.H5Fflush)(self.id, WITH_MOUNTED_FILES) < 0 => Err("HDF5 cannot flush it".into()),
+                Library::Hdf5(it) if (it.H5Fflush)(self.id, WITH_MOUNTED_FILES) < 0 => {
+                    Err("HDF5 cannot flush it".into())
+                }
                 Library::Hdf5(_) => Ok(()),
             }
         }
@@ -270,7 +276,10 @@ impl Dataset {
 }
 
 /// A file in define mode must leave that to be written, and is then put back into it.
-unsafe fn sync_netcdf(id: c_int, [end, sync, define]: [unsafe extern "C" fn(c_int) -> c_int; 3]) -> Result<(), String> {
+unsafe fn sync_netcdf(
+    id: c_int,
+    [end, sync, define]: [unsafe extern "C" fn(c_int) -> c_int; 3],
+) -> Result<(), String> {
     const NC_EPERM: c_int = -37;
     const NC_ENOTINDEFINE: c_int = -38;
     // SAFETY: the caller's promise.

@@ -16,7 +16,7 @@ use rustix::thread::futex;
 
 use crate::exit::objects::{self, Listing};
 use crate::exit::{walk, with_room};
-use crate::limits::{REST_INTERVAL, UNIT_TIMEOUT};
+use crate::limits::REST_INTERVAL;
 use crate::process::is_library_thread;
 use crate::quarantine::{SIGNAL, install_handler};
 
@@ -72,7 +72,7 @@ impl Drop for Hold {
 }
 
 /// Returns once every other thread of the program is held outside the `guarded` code.
-pub fn hold_others(guarded: &[Guarded]) -> io::Result<Hold> {
+pub fn hold_others(guarded: &[Guarded], patience: Duration) -> io::Result<Hold> {
     let (hold, start, mut held) = (Hold(()), Instant::now(), BTreeSet::new());
     // A thread may start another just before it is held, so the last look must find nobody new.
     for look in 0.. {
@@ -85,7 +85,7 @@ pub fn hold_others(guarded: &[Guarded]) -> io::Result<Hold> {
             let question = Question::new(guarded);
             *QUESTION.lock().expect("nothing panics under it") = Some(question);
         }
-        let deadline = start + UNIT_TIMEOUT;
+        let deadline = start + patience;
         let (outside, inside): (Vec<_>, Vec<_>) = running.into_iter().partition(|&id| ask(id, deadline));
         held.extend(outside);
         match inside.first() {
@@ -102,7 +102,8 @@ pub fn hold_others(guarded: &[Guarded]) -> io::Result<Hold> {
 }
 
 fn other_threads() -> io::Result<impl Iterator<Item = i32>> {
-    let ids = fs::read_dir("/proc/self/task")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let ids =
+        fs::read_dir("/proc/self/task")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
     Ok(ids.filter(|&id| id != rustix::thread::gettid().as_raw_pid() && !is_library_thread(id)))
 }
 
@@ -125,7 +126,8 @@ fn ask(id: i32, deadline: Instant) -> bool {
         if futex::wait(&ANSWER, futex::Flags::PRIVATE, NONE, pause.as_ref()).is_ok() {
             continue;
         }
-        let is_hopeless = Instant::now() >= deadline || fs::metadata(format!("/proc/self/task/{id}")).is_err();
+        let is_hopeless =
+            Instant::now() >= deadline || fs::metadata(format!("/proc/self/task/{id}")).is_err();
         if is_hopeless && ASKED.compare_exchange(id, 0, SeqCst, SeqCst).is_ok() {
             return false;
         }
@@ -148,7 +150,8 @@ pub(crate) unsafe fn answer(info: &libc::siginfo_t, context: *mut c_void) -> boo
     with_room(&|| {
         let question = QUESTION.lock().expect("nothing panics under it");
         // SAFETY: the caller's promise.
-        let (is_outside, is_fabrics) = question.as_ref().map_or((false, false), |it| unsafe { it.judge(&mut *context.cast()) });
+        let (is_outside, is_fabrics) =
+            question.as_ref().map_or((false, false), |it| unsafe { it.judge(&mut *context.cast()) });
         drop(question);
         ANSWER.store(if is_outside || is_fabrics { OUTSIDE } else { INSIDE }, SeqCst);
         let _ = futex::wake(&ANSWER, futex::Flags::PRIVATE, 1);
@@ -204,8 +207,10 @@ impl Question {
         let sleep = self.sleep.filter(|sleep| sleep.resume(context));
         let is_waiting = sleep.is_some_and(Sleep::is_for_an_event) || is_in(&self.pools, first);
         // A function that the program has called directly, and that enters the kernel, holds no lock there.
-        let has_no_lock = locking_frames == 0 || sleep.is_some() || locking_frames == 1 && follows_a_call(first);
-        is_inside |= !is_waiting && innermost_mixed.is_some_and(|it| it == 0 || it + STARTING_FRAMES < frames);
+        let has_no_lock =
+            locking_frames == 0 || sleep.is_some() || locking_frames == 1 && follows_a_call(first);
+        is_inside |=
+            !is_waiting && innermost_mixed.is_some_and(|it| it == 0 || it + STARTING_FRAMES < frames);
         (frames > 0 && has_no_lock && !is_inside, is_in_fabric && !is_inside)
     }
 }
@@ -215,7 +220,10 @@ const CALL: &[u8] = if cfg!(target_arch = "x86_64") { b"\x0f\x05" } else { b"\x0
 
 fn follows_a_call(address: usize) -> bool {
     // SAFETY: it lies in the C library's code, which begins with no function.
-    unsafe { *ptr::slice_from_raw_parts(ptr::with_exposed_provenance::<u8>(address - CALL.len()), CALL.len()) == *CALL }
+    unsafe {
+        *ptr::slice_from_raw_parts(ptr::with_exposed_provenance::<u8>(address - CALL.len()), CALL.len())
+            == *CALL
+    }
 }
 
 impl Sleep {

@@ -14,7 +14,7 @@ mod python;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::RawFd;
-use std::path::{PathBuf};
+use std::path::PathBuf;
 use std::sync::{Mutex, Once};
 use std::{io, mem};
 
@@ -23,6 +23,7 @@ use self::python::Python;
 use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
 use crate::interception::unseen;
+use crate::limits::{REST_TIMEOUT, UNIT_TIMEOUT};
 use crate::open_files::{OpenFile, cannot_write, check, list_regular, outputs};
 
 /// The files that were open for writing at the last commit, and whether their names are on the disk.
@@ -58,7 +59,9 @@ fn sync(spared: &OsStr, with_libraries: bool, dead: &Range<usize>) -> io::Result
         // NetCDF, HDF5 and Python write straight to a descriptor.
         let (units, mut bare) = (Units::find(), Vec::new());
         for file in outputs.iter().filter(|file| file.descriptor > libc::STDERR_FILENO) {
-            if streams_of(file.descriptor).is_empty() && units.as_ref().is_none_or(|it| it.unit_of(file).is_none()) {
+            if streams_of(file.descriptor).is_empty()
+                && units.as_ref().is_none_or(|it| it.unit_of(file).is_none())
+            {
                 bare.push(file);
             }
         }
@@ -78,15 +81,22 @@ fn sync(spared: &OsStr, with_libraries: bool, dead: &Range<usize>) -> io::Result
 }
 
 fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
-    let formatted = open.iter().find(|file| file.is_output() && formats::format_of(file).is_some());
-    // A new file is empty for as long as its library has buffered all of it.
-    let Some(likeliest) = formatted.or(bare.first().copied()) else { return Ok(()) };
     let libraries = Libraries::find();
     bare.iter().try_for_each(|file| libraries.check_known(file))?;
     if libraries.code.is_empty() {
         return Ok(());
     }
-    let _hold = hold::hold_others(&libraries.code).map_err(|cause| cannot_write(&likeliest.path, cause))?;
+    let formatted = open.iter().find(|file| file.is_output() && formats::format_of(file).is_some());
+    // A new file is empty for as long as its library has buffered all of it.
+    let _hold = match formatted.or(bare.first().copied()) {
+        Some(file) => hold::hold_others(&libraries.code, UNIT_TIMEOUT)
+            .map_err(|cause| cannot_write(&file.path, cause))?,
+        // Only a diskless file or a Zarr store has no descriptor. For those, a thread that reads input is not refused.
+        None => match hold::hold_others(&libraries.code, REST_TIMEOUT) {
+            Ok(hold) => hold,
+            Err(_) => return Ok(()),
+        },
+    };
     // SAFETY: the other threads are held outside.
     unsafe { libraries.flush(open) }
 }
@@ -95,7 +105,7 @@ fn flush_cpp(outputs: &[OpenFile], dead: &Range<usize>) -> io::Result<()> {
     let buffers = cpp::unwritten(outputs, dead)?;
     let Some(first) = buffers.first() else { return Ok(()) };
     let code = Vec::from_iter(buffers.iter().map(cpp::Buffer::code));
-    let _hold = hold::hold_others(&code).map_err(|cause| blame(first.descriptor, cause))?;
+    let _hold = hold::hold_others(&code, UNIT_TIMEOUT).map_err(|cause| blame(first.descriptor, cause))?;
     // Another thread may have closed one meanwhile.
     cpp::unwritten(outputs, dead)?.iter().try_for_each(|buffer| {
         // SAFETY: the other threads are held.
@@ -110,7 +120,9 @@ fn flush_streams(outputs: &[OpenFile], units: Option<&Units>) -> io::Result<()> 
             write_out(stream, is_writing)?;
             // SAFETY: the stream is lent. glibc drops a buffer that it could not write, so the flush says nothing of that.
             if unsafe { libc::ferror(stream) } != 0 {
-                return Err(io::Error::other("its stream has had an error; call clearerr once that is handled"));
+                return Err(io::Error::other(
+                    "its stream has had an error; call clearerr once that is handled",
+                ));
             }
             Ok(())
         })
@@ -119,7 +131,8 @@ fn flush_streams(outputs: &[OpenFile], units: Option<&Units>) -> io::Result<()> 
     }
     // What is left goes to pipes and the like, for which Fortran keeps nothing back.
     descriptors_with_output().into_iter().try_for_each(|descriptor| {
-        unless_reader_has_gone(with_unwritten_streams_of(descriptor, write_out)).map_err(|cause| blame(descriptor, cause))
+        unless_reader_has_gone(with_unwritten_streams_of(descriptor, write_out))
+            .map_err(|cause| blame(descriptor, cause))
     })
 }
 
@@ -137,7 +150,8 @@ fn sync_files(outputs: Vec<OpenFile>, open: &[OpenFile], spared: &OsStr) -> io::
             .map_err(|cause| cannot_write(&file.path, cause))?;
     }
     before.retain(|it| !outputs.iter().any(|file| (it.0, &it.1) == (file.inode, &file.path)));
-    *OPEN_BEFORE.lock().expect("nothing panics under it") = outputs.into_iter().map(|it| (it.inode, it.path, true)).collect();
+    *OPEN_BEFORE.lock().expect("nothing panics under it") =
+        outputs.into_iter().map(|it| (it.inode, it.path, true)).collect();
     changes::sync(before.into_iter().map(|it| it.1).collect(), open, spared)
 }
 
@@ -147,7 +161,8 @@ fn sync_descriptor(file: &OpenFile) -> io::Result<()> {
 }
 
 fn blame(descriptor: RawFd, cause: io::Error) -> io::Error {
-    let path = std::fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok().filter(|it| it.is_absolute());
+    let path =
+        std::fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok().filter(|it| it.is_absolute());
     cannot_write(&path.unwrap_or_else(|| format!("descriptor {descriptor}").into()), cause)
 }
 
@@ -162,5 +177,7 @@ fn unless_pointless(synced: io::Result<()>) -> io::Result<()> {
 }
 
 fn passing(result: io::Result<()>, harmless: [i32; 2]) -> io::Result<()> {
-    result.or_else(|cause| if cause.raw_os_error().is_some_and(|it| harmless.contains(&it)) { Ok(()) } else { Err(cause) })
+    result.or_else(|cause| {
+        if cause.raw_os_error().is_some_and(|it| harmless.contains(&it)) { Ok(()) } else { Err(cause) }
+    })
 }

@@ -40,18 +40,28 @@ pub struct Python {
 impl Python {
     pub fn lock() -> Option<Self> {
         let mut found = None;
-        objects::for_each(Listing::Locked, None, &mut |object| found = found.or_else(|| Functions::inside(object)));
+        objects::for_each(Listing::Locked, None, &mut |object| {
+            found = found.or_else(|| Functions::inside(object))
+        });
         // SAFETY: both may be called on any thread, the second once the interpreter runs.
         unsafe {
             let functions = found.filter(|it| (it.Py_IsInitialized)() != 0)?;
-            Some(Self { functions, lock_state: (functions.PyGILState_Ensure)(), _on_this_thread: PhantomData })
+            Some(Self {
+                functions,
+                lock_state: (functions.PyGILState_Ensure)(),
+                _on_this_thread: PhantomData,
+            })
         }
     }
 
     /// Flushes the standard streams and the objects on these descriptors. An error comes with its descriptor.
     pub fn flush(&self, descriptors: &[RawFd]) -> Result<(), (RawFd, io::Error)> {
-        let failure = self.globals().and_then(|globals| self.run(&format!("flush({descriptors:?})"), EXPRESSION, globals));
-        let unknown = || format!("{} Python has raised an exception", descriptors.first().unwrap_or(&libc::STDOUT_FILENO));
+        let failure = self
+            .globals()
+            .and_then(|globals| self.run(&format!("flush({descriptors:?})"), EXPRESSION, globals));
+        let unknown = || {
+            format!("{} Python has raised an exception", descriptors.first().unwrap_or(&libc::STDOUT_FILENO))
+        };
         match failure.unwrap_or_else(unknown).split_once(' ') {
             Some((descriptor, cause)) => Err((descriptor.parse().unwrap_or(-1), io::Error::other(cause))),
             None => Ok(()),
@@ -80,12 +90,15 @@ impl Python {
         let (python, source) = (&self.functions, CString::new(source).ok()?);
         // SAFETY: the lock is held, and each object is used only while this function owns it.
         unsafe {
-            let code = self.unless_raised((python.Py_CompileString)(source.as_ptr(), c"<commit>".as_ptr(), kind))?;
+            let code =
+                self.unless_raised((python.Py_CompileString)(source.as_ptr(), c"<commit>".as_ptr(), kind))?;
             let value = (python.PyEval_EvalCode)(code, globals, globals);
             (python.Py_DecRef)(code);
             self.unless_raised(value)?;
             let text = if kind == EXPRESSION { (python.PyUnicode_AsUTF8)(value) } else { c"".as_ptr() };
-            let text = self.unless_raised(text.cast_mut().cast()).map(|_| CStr::from_ptr(text).to_string_lossy().into());
+            let text = self
+                .unless_raised(text.cast_mut().cast())
+                .map(|_| CStr::from_ptr(text).to_string_lossy().into());
             (python.Py_DecRef)(value);
             text
         }
