@@ -9,7 +9,7 @@ def flush(descriptors: list[int]) -> str:
     """Flushes those on these descriptors, and the standard streams. A failure is given as a descriptor and its cause."""
     streams = [sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__]
     if descriptors:
-        kinds = _kinds(io.TextIOWrapper) | _kinds(io.BufferedWriter) | _kinds(io.BufferedRandom) | _kinds(io.BufferedIOBase)
+        kinds = set().union(*map(_kinds, (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.BufferedIOBase)))
         streams += [each for each in gc.get_objects() if type(each) in kinds]
     # A wrapper passes its flush on to what it wraps, so the order does not matter.
     for stream in streams:

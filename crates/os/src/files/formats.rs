@@ -117,8 +117,8 @@ impl Libraries {
             datasets.extend(listed.into_iter().map(|(path, id)| Dataset { library, path, id }));
         }
         datasets.sort_by_cached_key(|it| (it.library.stage(), it.path.clone()));
-        // SAFETY: likewise.
         datasets.iter().try_for_each(|it| {
+            // SAFETY: likewise.
             unsafe { it.flush() }.map_err(|cause| cannot_write(&it.path, io::Error::other(cause)))
         })
     }
