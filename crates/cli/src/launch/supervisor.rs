@@ -27,7 +27,6 @@ use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
 use super::noticeboard::Noticeboard;
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
-use super::relics::Relic;
 use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
 use super::{Job, signals};
 
@@ -98,6 +97,7 @@ pub struct Supervisor<'job> {
     is_order_obeyed: bool,
     /// The spares that have ignored a request to end, and when.
     heedless_spares: BTreeMap<Rank, Instant>,
+    has_met_other_library: bool,
     /// Whether such a signal may have ended a rank here, or has found none left. Ranks may also outlive one, and crash later.
     is_ending_on_request: bool,
     /// When to say that ranks have outlived that signal.
@@ -113,7 +113,6 @@ pub struct Supervisor<'job> {
     /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
-    relics: Vec<Relic>,
     /// The signals that have ended something which a rank had left behind. A script may do that to a helper on purpose.
     fatal_signals: BTreeSet<i32>,
     /// The signals to the job that a rank cannot answer for, since it had ended.
@@ -171,13 +170,13 @@ impl<'job> Supervisor<'job> {
             last_order_to_end: None,
             is_order_obeyed: false,
             heedless_spares: BTreeMap::new(),
+            has_met_other_library: false,
             is_ending_on_request: false,
             reminder: None,
             time_limit: job.time_limit,
             pace: None,
             loss: None,
             has_lost_reader: false,
-            relics: Vec::new(),
             fatal_signals: BTreeSet::new(),
             late_signals: BTreeSet::new(),
             signals: BTreeSet::new(),
@@ -376,7 +375,6 @@ impl<'job> Supervisor<'job> {
                 0 => self.loss.unwrap_or(0),
                 status => status,
             };
-        self.relics.drain(..).for_each(|relic| relic.settle(status, self.loss.is_some()));
         self.flush(events, inbox);
         self.tree.part();
         status
@@ -505,6 +503,13 @@ impl<'job> Supervisor<'job> {
             }
             Report::Said(rank, statement) => self.handle_statement(rank, statement),
             Report::Warning(text) => say(text),
+            Report::OtherLibrary => {
+                if !std::mem::replace(&mut self.has_met_other_library, true) {
+                    say(
+                        "this program is not using Shoal but another MPI library, so Shoal's promises and options do not apply; build it with Shoal's mpicc or mpifort",
+                    );
+                }
+            }
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
                 self.loss = Some(1);
@@ -525,7 +530,6 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
-            Statement::Bequeathed(relic) => self.relics.push(relic),
             Statement::Started => {}
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)

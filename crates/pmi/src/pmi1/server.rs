@@ -1,16 +1,12 @@
 //! A launcher's end of the protocol.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
-use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
-
-use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 
 use super::Loss;
 use super::line::Line;
+use super::mapping::MAPPING_KEY;
 use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
 /// What the launcher must do about a request.
@@ -50,8 +46,6 @@ pub enum Action {
     Ending(u8),
     /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
     Flush,
-    /// [`StatusChannel::bequeath`](super::StatusChannel::bequeath). Send [`Server::receipt`].
-    Bequeath(PathBuf, String),
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -68,6 +62,7 @@ pub struct Server {
     size: usize,
     store: BTreeMap<String, String>,
     news: Vec<(String, String)>,
+    serves_other_library: bool,
 }
 
 impl Server {
@@ -80,7 +75,7 @@ impl Server {
 
     /// A server for a job of `size` ranks, whose store has a name of one word.
     pub fn new(name: String, size: usize) -> Self {
-        Self { name, size, store: BTreeMap::new(), news: Vec::new() }
+        Self { name, size, store: BTreeMap::new(), news: Vec::new(), serves_other_library: false }
     }
 
     /// The reply to [`Action::Init`] that turns a rank away.
@@ -93,7 +88,7 @@ impl Server {
         format!("cmd=appnum appnum={number}\n")
     }
 
-    /// The reply to [`Action::Flush`] and [`Action::Bequeath`].
+    /// The reply to [`Action::Flush`].
     pub fn receipt(is_whole: bool) -> &'static str {
         if is_whole { "cmd=flush_ack rc=0\n" } else { "cmd=flush_ack rc=-1\n" }
     }
@@ -111,22 +106,25 @@ impl Server {
         std::mem::take(&mut self.news)
     }
 
+    /// Whether a rank has named a key that is not Shoal's. In every release, those that it puts begin with `shoal-`.
+    pub fn serves_other_library(&self) -> bool {
+        self.serves_other_library
+    }
+
     /// Stores pairs that were put elsewhere.
     pub fn learn(&mut self, pairs: Vec<(String, String)>) {
         self.store.extend(pairs);
     }
 
     fn answer(&mut self, request: &Line) -> Option<Action> {
+        let is_other = |key: &str| !key.starts_with("shoal-") && key != MAPPING_KEY;
+        self.serves_other_library |= request.field("key").is_some_and(is_other);
         let reply = match request.command() {
             "init" => return Some(Action::Init),
             "get_appnum" => return Some(Action::Program),
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "flush" => return Some(Action::Flush),
-            "bequeath" => {
-                let path = OsString::from_vec(BASE64.decode(request.field("path")?).ok()?).into();
-                return Some(Action::Bequeath(path, request.field("name")?.into()));
-            }
             "withdraw" => return Some(Action::Withdraw),
             "calling" => return Some(Action::Calling),
             "starting" => return Some(Action::Starting),
