@@ -6,7 +6,7 @@
 import time
 
 import numpy as np
-import shoal_checkpoint  # type: ignore[import-not-found]
+import shoal_checkpoint
 from mpi4py import MPI
 
 STEPS = 300

@@ -4,7 +4,7 @@ import pickle
 import sys
 
 import numpy as np
-import shoal_checkpoint  # type: ignore[import-not-found]
+import shoal_checkpoint
 
 
 def model() -> None:

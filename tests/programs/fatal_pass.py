@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 
-import shoal_checkpoint  # type: ignore[import-not-found]
+import shoal_checkpoint
 from mpi4py import MPI
 
 

@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-import shoal_checkpoint  # type: ignore[import-not-found]
+import shoal_checkpoint
 
 
 def model() -> None:
