@@ -2,9 +2,9 @@
 
 use shoal_wire::{RangeSet, Signature};
 
-use super::cluster::Cluster;
-use super::{COMM, waiting_for};
 use crate::control::{Age, OpenCall, Report, StallQuery, Topic, Waits};
+use crate::tests::cluster::Cluster;
+use crate::tests::{COMM, waiting_for};
 
 fn started(nodes: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, 0);
