@@ -5,6 +5,7 @@
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
 pub mod arguments;
+pub mod beginning;
 mod biased;
 pub mod bookmarks;
 mod crc;
@@ -44,6 +45,7 @@ mod racy;
 pub mod range_lock;
 mod reduction;
 mod region;
+pub mod relay;
 pub mod room;
 mod scatter;
 mod scope;

@@ -12,7 +12,7 @@ use super::signals::{REPLACED, REQUESTS_TO_END, handle, own_handler};
 
 unsafe extern "C" {
     /// The C library's `sigaction`, by a name that nothing stands in for.
-    pub(super) fn __sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction)
+    pub(crate) fn __sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction)
     -> c_int;
     fn bsd_signal(signal: c_int, handler: sighandler_t) -> sighandler_t;
     fn sysv_signal(signal: c_int, handler: sighandler_t) -> sighandler_t;

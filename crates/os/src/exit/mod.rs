@@ -50,8 +50,9 @@ pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
-pub use self::output::{abandon_own_output, save_output};
+pub use self::output::{abandon_own_output, forget_output, save_output};
 pub use self::shield::{hide_crash, may_call, raise_shield};
+pub(crate) use self::signals::REQUESTS_TO_END;
 pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::{

@@ -120,11 +120,17 @@ pub(super) fn abandon(mut activity: Option<Activity>, has_faulted: Option<bool>)
     }
 }
 
+static IS_SAVED: OnceLock<()> = OnceLock::new();
+
+/// For a process whose program will not go on, and is run by another: what it has buffered is never written.
+pub fn forget_output() {
+    let _ = IS_SAVED.set(());
+}
+
 /// Stops the program's other threads for good, and writes out as much as is safe, in a bounded time. This is for the
 /// thread that has [begun](super::begin) to end the process. Only its first call does anything, since a flush that was
 /// given up must not be repeated.
 pub fn save_output() {
-    static IS_SAVED: OnceLock<()> = OnceLock::new();
     if IS_SAVED.set(()).is_ok() {
         let in_use = halt::halt_others();
         halt::close_spare_list();

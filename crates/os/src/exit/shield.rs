@@ -3,7 +3,6 @@
 //! Before `main`, the process that Hydra has started forks. The child is the rank. The parent, its *shield*, waits, and
 //! turns a death by a signal into an exit status. It also passes on the signals that may have missed the rank.
 
-use std::ffi::c_char;
 use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{env, fs, io, ptr, thread};
 
 use rustix::mm::{self, MapFlags, ProtFlags};
-use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions, WaitStatus};
+use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 
 use super::objects::{self, Listing};
 use super::signals::REQUESTS_TO_END;
@@ -20,11 +19,6 @@ use crate::process::{exit_now, program_threads, with_signals_blocked};
 
 /// Whether the job means to outlive this rank. The rank and its shield share it.
 static IS_CRASH_HIDDEN: OnceLock<&AtomicBool> = OnceLock::new();
-
-unsafe extern "C" {
-    /// The first of the program's arguments, where `/proc` reads it.
-    static program_invocation_name: *mut c_char;
-}
 
 /// For the moment at which the library is loaded. It returns in the rank.
 ///
@@ -98,23 +92,13 @@ fn split() -> io::Result<()> {
 }
 
 fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
-    // So `pkill`, even with `-f`, finds only ranks by the program's name.
-    let _ = rustix::thread::set_name(c"shoal-shield");
-    // SAFETY: it is a writable string, which this process will not use again.
-    unsafe { program_invocation_name.write_bytes(b'-', libc::strlen(program_invocation_name)) };
+    crate::relay::rename(c"shoal-shield");
     // Hydra is to see these two close only once there is a status to collect.
     close_all_but(&[Some(libc::STDERR_FILENO), env::var("PMI_FD").ok().and_then(|it| it.parse().ok())]);
     let status = relay_until_end(rank);
     let Some(signal) = status.terminating_signal() else { exit_now(status.exit_status().unwrap_or(1)) };
     if !is_crash_hidden.load(Relaxed) {
-        // Its core would replace the rank's.
-        let _ = process::set_dumpable_behavior(DumpableBehavior::NotDumpable);
-        // SAFETY: neither call takes a pointer, and no code is installed.
-        unsafe {
-            libc::signal(signal, libc::SIG_DFL);
-            libc::raise(signal);
-        }
-        crate::launch::unblock(&[signal]);
+        crate::relay::die_of(signal)
     } else if !REQUESTS_TO_END.contains(&signal) {
         leave_a_lingerer();
     }

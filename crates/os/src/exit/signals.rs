@@ -16,7 +16,7 @@ use super::{ENDING_THREAD, STATUS, attempt, output, stack};
 use crate::limits::{ATTEMPT_TICK, BACKTRACE_DEADLINE, REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
-pub(super) const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
+pub const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
 /// An attempt's timer.
 pub const TICK: c_int = SIGALRM;
 /// Halts a thread. No program can block it or wait for it.

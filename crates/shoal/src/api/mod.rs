@@ -4,6 +4,7 @@ mod arguments;
 mod communicator;
 mod data;
 mod job;
+mod keeping;
 mod limits;
 mod scope;
 mod shipment;

@@ -75,7 +75,7 @@ impl Input {
 /// For the earliest moment, since a program may read before `MPI_Init`. No process knows yet whether it is a spare.
 pub fn watch_from_loading() {
     let is_set = |name| env::var_os(name).is_some_and(|value| !value.is_empty() && value != "0");
-    if (is_set("SHOAL_SPARES") || is_set("SHOAL_JOIN")) && is_nothing() {
+    if (is_set("SHOAL_SPARES") || is_set("SHOAL_JOIN")) && is_nothing() && !crate::link::is_kept() {
         // A spare tries again in start-up, and fails there.
         let _ = missing_input::create().and_then(replace);
     }

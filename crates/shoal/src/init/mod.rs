@@ -363,6 +363,10 @@ fn hand_over(
     processes: usize,
     is_needed: bool,
 ) {
+    // The keepers see for themselves how their models end.
+    if crate::link::is_kept() {
+        return;
+    }
     let lever = Task::find(processes > 1)
         .filter(|task| task.hides_crashes && (processes > 1 || is_needed))
         .map(|task| task.lever);

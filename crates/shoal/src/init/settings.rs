@@ -472,6 +472,19 @@ impl Settings {
         self.rack.clone().or_else(switches)
     }
 
+    /// For a kept model. Spares and newcomers belong to the keepers' job, and the keepers have given any warnings.
+    pub(crate) fn under_keeper(self, addresses: &[IpAddr]) -> Self {
+        Self {
+            addresses: addresses.iter().copied().map(Address::Ip).collect(),
+            excused: None,
+            join: Join::Off,
+            join_directory: None,
+            spares: 0,
+            warnings: Vec::new(),
+            ..self
+        }
+    }
+
     /// How many nodes may join the running job.
     pub fn open_vacancies(&self) -> usize {
         if self.join_directory.is_some() { self.vacancies } else { 0 }

@@ -42,7 +42,7 @@ impl Task {
     ///
     /// Unless the process is known to be one of several ranks, it may be but one of many things that its task runs.
     pub fn find(has_siblings: bool) -> Option<Self> {
-        let (task, daemon) = task_and_daemon()?;
+        let (task, daemon) = task_and_daemon().filter(|_| !crate::link::is_kept())?;
         let is_wrapper = task != "self" && name(&task) != SHIELD;
         let (is_piped, needs_filter) = (is_wrapper && is_piped_within(&task), is_wrapper && !has_siblings);
         if needs_filter && (!is_piped || is_incidental(&task, &daemon)) {

@@ -9,7 +9,7 @@ pub mod shelf;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{LazyLock, Mutex, PoisonError};
+use std::sync::{LazyLock, Mutex, Once, PoisonError};
 use std::{env, io, process};
 
 use rustix::net::SendFlags;
@@ -35,6 +35,13 @@ pub enum Request {
     Shelf(shelf::Call),
     /// [`enter_loop`].
     EnterLoop,
+    /// [`end_setup`]. It gets an empty reply.
+    EndSetup {
+        /// Whether the model goes on from a checkpoint.
+        is_from_checkpoint: bool,
+    },
+    /// The model could not join its job, for this reason.
+    FailedStart(String),
     /// [`leave_loop`]. It gets an empty reply if all ranks have come so far.
     LeaveLoop,
     /// [`give_up`].
@@ -73,6 +80,8 @@ static WELCOME: LazyLock<Option<Welcome>> = LazyLock::new(|| is_kept().then(page
 static IS_RESTARTABLE: LazyLock<AtomicBool> =
     LazyLock::new(|| AtomicBool::new(welcome().is_some_and(|it| it.is_restartable)));
 
+static IS_KEEPER: AtomicBool = AtomicBool::new(false);
+
 fn link() -> Option<&'static Link> {
     LINK.as_ref().filter(|link| link.pid == process::id())
 }
@@ -103,7 +112,7 @@ pub fn was_on_purpose() -> bool {
 
 /// The number of the keepers' job. Unlike that of the model's own job, it is the same in every pass.
 pub fn job_id() -> Option<u64> {
-    welcome().map(|it| it.job_id)
+    welcome().map(|it| it.site.job_id)
 }
 
 /// A word in which the keeper publishes the end of its lease. It begins as `u64::MAX`.
@@ -130,7 +139,40 @@ pub fn enter_loop() {
 
 /// Says that a new checkpoint is confirmed, so that this pass has not been futile.
 pub fn note_commit() {
-    page::word(Word::HasCommitted).store(1, Relaxed);
+    page::word(Word::Commits).fetch_add(1, Relaxed);
+}
+
+/// Says that the model's state is being restored. What it has read so far from standard input is given to it in each pass.
+pub fn end_setup(is_from_checkpoint: bool) {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| drop(ask::<()>(&Request::EndSetup { is_from_checkpoint }, None)));
+}
+
+/// Whether the keeper has had a signal such as SIGTERM.
+pub fn is_asked_to_end() -> bool {
+    is_kept() && page::word(Word::IsAskedToEnd).load(Relaxed) != 0
+}
+
+/// Has the keeper wait for this process's end, and not kill it. A signal handler may call it, once start-up has begun.
+pub(crate) fn note_ending(is_cause: bool) {
+    if is_kept() {
+        page::word(Word::Ending).fetch_max(if is_cause { page::CAUSE } else { page::ECHO }, Relaxed);
+    }
+}
+
+/// Another rank's fault may be the reason, so the keeper decides what follows.
+pub(crate) fn fail_start(reason: String) -> ! {
+    tell(&Request::FailedStart(reason));
+    await_kill()
+}
+
+/// Says that this process is a keeper, whose job is not the program's.
+pub fn become_keeper() {
+    IS_KEEPER.store(true, Relaxed);
+}
+
+pub(crate) fn is_keeper() -> bool {
+    IS_KEEPER.load(Relaxed)
 }
 
 /// Returns once every rank has called it. If one does not, this process is ended, and the model perhaps started again.

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::net::IpAddr;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
@@ -19,11 +20,18 @@ const WORDS_BYTES: usize = 64;
 pub enum Word {
     /// See [`lease`](super::lease).
     Lease = 0,
-    /// Set by [`note_commit`](super::note_commit), and cleared by the keeper.
-    HasCommitted = 8,
-    /// Set by a model as soon as it begins to abort or exit, and cleared by the keeper.
-    IsEnding = 16,
+    /// Counts the calls of [`note_commit`](super::note_commit).
+    Commits = 8,
+    /// A model that begins to end sets [`ECHO`] or [`CAUSE`]. The keeper clears it.
+    Ending = 16,
+    /// See [`is_asked_to_end`](super::is_asked_to_end).
+    IsAskedToEnd = 24,
 }
+
+/// The model ends because another rank has aborted.
+pub const ECHO: u64 = 1;
+/// It has itself aborted, exited or crashed.
+pub const CAUSE: u64 = 2;
 
 /// What a model is told as it starts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,12 +42,22 @@ pub struct Welcome {
     pub cause: Option<String>,
     /// See [`was_on_purpose`](super::was_on_purpose).
     pub was_on_purpose: bool,
-    /// See [`job_id`](super::job_id).
-    pub job_id: u64,
     /// Whether it is [restartable](super::is_restartable) from its start.
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.
     pub has_restarts: bool,
+    /// What it has from the keepers' job.
+    pub site: Site,
+}
+
+/// What the keepers have settled in their own start-up, for all passes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Site {
+    pub(crate) job_id: u64,
+    /// As the launcher's store has it.
+    pub(crate) machine: String,
+    /// Where the node listens.
+    pub(crate) addresses: Vec<IpAddr>,
 }
 
 static WORDS: LazyLock<Region> = LazyLock::new(|| {

@@ -5,6 +5,8 @@
 
 use std::io::Write;
 use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -31,6 +33,7 @@ use super::{Runtime, report};
 use crate::init::settings::{Join, Settings};
 use crate::init::task::Task;
 use crate::init::{holder, outlet, rank_monitor};
+use crate::link;
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -176,7 +179,20 @@ pub fn exit_at_once(status: i32) -> ! {
     exit_now(if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { status })
 }
 
+/// Ends a keeper as its model has ended.
+pub fn pass_on(ending: ExitStatus) -> ! {
+    let Some(signal) = ending.signal() else {
+        let status = ending.code().unwrap_or(SURVIVOR_STATUS);
+        on_exit(status as u8);
+        exit_now(status)
+    };
+    tell_of_ending(128 + signal as u8);
+    await_slower_ranks();
+    shoal_os::relay::die_of(signal)
+}
+
 fn on_fatal_signal(signal: i32, is_request: bool) {
+    link::note_ending(true);
     tell_of_ending(128 + signal as u8);
     if is_request {
         await_slower_ranks();
@@ -365,6 +381,7 @@ fn fail_wrapper() {
 /// `has_met_silence`, some rank may never answer, and there is little left of the 10 s to wait for it.
 pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     let start = Instant::now();
+    link::note_ending(origin == Origin::Here);
     let _ = ABORT.set((status, has_met_silence));
     if !has_met_silence {
         extend_writer_timeout();
@@ -411,6 +428,7 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
 
 /// Runs after the program's own exit handlers.
 fn on_exit(status: u8) {
+    link::note_ending(true);
     if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
         exit_unfinalized(member, status);
     }

@@ -69,6 +69,8 @@ pub struct Runtime {
     pub(crate) profiler: OnceLock<Profiler>,
     /// Names the job in public. The secret cannot be worked out from it.
     pub(crate) job_id: u64,
+    /// Only the job's processes know it.
+    pub(crate) sealing_key: [u8; 16],
 }
 
 impl Runtime {
@@ -92,6 +94,7 @@ impl Runtime {
         } = joined;
         let node = directory.node_of(me);
         let job_id = u64::from_le_bytes(*secret.mac("job id", &[]).first_chunk().expect("a MAC has 8 bytes"));
+        let sealing_key = secret.mac("sealing", &[]);
         let setup = AgentSetup {
             directory: directory.clone(),
             node,
@@ -137,6 +140,7 @@ impl Runtime {
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
             job_id,
+            sealing_key,
         };
         runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
         Ok(runtime)
@@ -224,6 +228,13 @@ impl Runtime {
         self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_os::exit::is_in_signal_handler()
     }
 
+    /// Has `notice` called, under the lock, whenever the engine may have news. It replaces the one before.
+    pub(crate) fn on_tick(&self, notice: state::Notice) {
+        let mut state = self.lock.enter();
+        state.on_tick = Some(notice);
+        State::leave(state);
+    }
+
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
     pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut dyn Bootstrap) -> T) -> Option<T> {
         Some(talk(self.launcher.lock().ok()?.as_deref_mut()?))
@@ -253,7 +264,8 @@ impl Runtime {
     /// Does its part for a report, ends the library's threads, and tells the launcher that this process will end in
     /// good order.
     pub fn stop(&self) {
-        self.profiler.get().inspect(|profiler| profiler.publish(self));
+        // The report is the model's.
+        self.profiler.get().filter(|_| !crate::link::is_keeper()).inspect(|profiler| profiler.publish(self));
         self.stop_service();
         let mut state = self.lock.enter();
         state.await_receipt();

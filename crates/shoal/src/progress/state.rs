@@ -26,6 +26,8 @@ use crate::control::ControlQueues;
 use crate::diagnose::status::{ControlMessage, answer_questions};
 use crate::shm::Futex;
 
+pub(crate) type Notice = Box<dyn Fn(&RealEngine) + Send>;
+
 pub struct State {
     pub engine: RealEngine,
     pub alarm: Alarm,
@@ -52,6 +54,8 @@ pub struct State {
     /// See [`Runtime::on_exclusion`](super::Runtime::on_exclusion).
     pub(super) on_exclusion: Option<Box<dyn Fn() + Send>>,
     pub(super) has_acted_on_exclusion: bool,
+    /// See [`Runtime::on_tick`](super::Runtime::on_tick).
+    pub(super) on_tick: Option<Notice>,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
@@ -85,6 +89,7 @@ impl State {
             next_doubtful_wait: Timespec::default(),
             on_exclusion: None,
             has_acted_on_exclusion: false,
+            on_tick: None,
             is_dozing: true,
             passes: 0,
             short_calls: ShortCalls::default(),
@@ -334,6 +339,9 @@ impl State {
             != self.told_recoveries
         {
             ending::report_losses(&self.engine);
+        }
+        if let Some(notice) = &self.on_tick {
+            notice(&self.engine);
         }
         if self.engine.take_news() || self.is_dismissed {
             self.wake_parked();

@@ -23,7 +23,7 @@ use crate::progress::{RealEngine, RealFabric, Runtime};
 /// [`peers`](Self::peers).
 pub struct Comm {
     pub(super) runtime: Arc<Runtime>,
-    pub(super) comm: CommId,
+    pub(crate) comm: CommId,
     // Copied from the engine, so that checking an argument takes no lock.
     group: Arc<Group>,
     rank: Rank,

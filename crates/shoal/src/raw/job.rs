@@ -18,13 +18,14 @@ use crate::init::input::{self, Input};
 use crate::init::settings::Settings;
 use crate::progress::standby::stand_by;
 use crate::progress::{RealEngine, Runtime, ending};
-use crate::{Error, Failure, FailureKind, init};
+use crate::{Error, Failure, FailureKind, init, link};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
-    pub(super) runtime: Arc<Runtime>,
+    pub(crate) runtime: Arc<Runtime>,
     process: Process,
     node_name: String,
+    pub(crate) addresses: Vec<std::net::IpAddr>,
     is_replacement: bool,
     replaces_rank_0: bool,
     program: Option<usize>,
@@ -43,11 +44,22 @@ impl Job {
 
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
+        Self::try_to_join().inspect_err(|error| {
+            if link::is_kept() {
+                link::fail_start(error.to_string())
+            }
+        })
+    }
+
+    fn try_to_join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
         init::outlet::note_given_streams();
         init::rank_monitor::watch_startup();
-        let settings =
-            Settings::from_env().inspect_err(|_| init::defer_to_rank_0()).map_err(Error::startup)?;
+        let settings = match (Settings::from_env(), link::welcome()) {
+            (settings, None) => settings.inspect_err(|_| init::defer_to_rank_0()),
+            (settings, Some(welcome)) => settings.map(|it| it.under_keeper(&welcome.site.addresses)),
+        };
+        let settings = settings.map_err(Error::startup)?;
         let joined = init::join(&settings);
         if let Err(init::StartupError::ForeignLauncher(_) | init::StartupError::NoPmix { .. }) = joined {
             ending::note_foreign_launcher();
@@ -56,6 +68,8 @@ impl Job {
         let (process, directory, crowding) = (joined.me, joined.directory.clone(), joined.crowding);
         let given = settings.machine.with_modex(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
+        let interfaces = &directory.nodes()[directory.node_of(process)].interfaces;
+        let addresses = interfaces.iter().map(|it| it.ip).collect();
         let transport = joined.transport.description.clone();
         let is_replacement = process >= directory.size() - directory.vacancies().processes() - joined.spares;
         let (measured, first_input) = (joined.machine, joined.first_input);
@@ -121,7 +135,16 @@ impl Job {
         let replaces_rank_0 = is_replacement && world.rank() == 0;
         let last_world = Default::default();
         Ok((
-            Self { runtime, process, node_name, is_replacement, replaces_rank_0, program, last_world },
+            Self {
+                runtime,
+                process,
+                node_name,
+                addresses,
+                is_replacement,
+                replaces_rank_0,
+                program,
+                last_world,
+            },
             world,
             alone,
         ))
@@ -147,9 +170,9 @@ impl Job {
         self.runtime.with(|engine| engine.config().machine)
     }
 
-    /// Whether this process began as a spare.
+    /// Whether this process began as a spare, or its keeper has started the model before.
     pub fn is_replacement(&self) -> bool {
-        self.is_replacement
+        self.is_replacement || link::pass() > 0
     }
 
     /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.
@@ -353,6 +376,11 @@ impl Job {
         crate::progress::ending::prepare_to_finalize(&self.runtime);
         let result =
             self.runtime.finalizing().lock_engine().carry_out(CallKind::Finalize, RealEngine::finalize);
+        match &result {
+            Err(failure) if link::is_restartable() && link::is_fault(failure) => link::fault(failure),
+            Err(_) => link::give_up(),
+            Ok(_) => link::finish(),
+        }
         let result = conclude(result.map(drop));
         last_line::release();
         crate::progress::ending::report_outcome(&self.runtime, result.is_ok());

@@ -21,7 +21,7 @@ use shoal_wire::Process;
 use self::echo::Echo;
 pub use self::given::Given;
 use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
-pub(super) use self::given::decode;
+pub(crate) use self::given::{decode, encode};
 use self::limits::{
     BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
     LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, USUAL_COPY_BYTES_PER_MS,
@@ -50,6 +50,7 @@ pub(crate) enum CalibrationError {
 }
 
 /// The processes that help process 0 to measure.
+#[derive(Default)]
 struct Echoes {
     /// The echoes on process 0's own node, on the next, and on the one after.
     near: Option<Process>,
@@ -102,7 +103,8 @@ pub(crate) fn calibrate(
 ) -> Result<(), CalibrationError> {
     // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the modex
     // found.
-    let echoes = Echoes::new(directory, crowding);
+    let known = crate::link::welcome().and_then(|welcome| decode(&welcome.site.machine));
+    let echoes = if known.is_some() { Echoes::default() } else { Echoes::new(directory, crowding) };
     if echoes.far.is_some() {
         // Processes that are still starting would disturb the measurement.
         launcher.fence()?;
@@ -110,7 +112,10 @@ pub(crate) fn calibrate(
     let start = Instant::now();
     let with_advice = |failure| CalibrationError::Link(failure, echoes.advice(directory));
     if launcher.rank() == 0 {
-        let machine = measure(runtime, &echoes, given).map_err(with_advice)?;
+        let machine = match known {
+            Some(machine) => given.over(machine),
+            None => measure(runtime, &echoes, given).map_err(with_advice)?,
+        };
         for process in echoes.all() {
             Echo::dismiss(runtime, process).map_err(with_advice)?;
         }

@@ -1,0 +1,141 @@
+//! Birth records: the environment and the standard input with which each rank first started, for a spare that takes its place.
+//!
+//! Ranks are nearly alike. So every keeper holds rank 0's record, and how each other rank's differs. They are thus never
+//! lost while any keeper lives. They may hold tokens, so they travel [sealed](crate::sharing), and go to no disk.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use shoal::{Communicator, Rank};
+
+use crate::input::Recording;
+use crate::{Error, Result, sharing};
+
+pub type Variables = BTreeMap<OsString, OsString>;
+
+/// How the names begin of the variables that describe a launcher or a host. A spare keeps its own.
+const LOCAL: &[&str] = &[
+    "PMI_",
+    "PMIX_",
+    "OMPI_",
+    "PRTE_",
+    "OPAL_",
+    "HYDRA_",
+    "MPI_LOCAL",
+    "MPIR_CVAR_CH3_INTERFACE_HOSTNAME",
+    "SLURM",
+    "SRUN_",
+    "FLUX_",
+    "PBS_",
+    "LSB_",
+    "SHOAL_",
+    "SSH_",
+    "XDG_",
+    "DBUS_",
+    "DISPLAY",
+    "KRB5CCNAME",
+    "HOSTNAME",
+    "TMPDIR",
+    "PWD",
+    "OLDPWD",
+    "CUDA_VISIBLE_DEVICES",
+    "ROCR_VISIBLE_DEVICES",
+    "HIP_VISIBLE_DEVICES",
+    "GPU_DEVICE_ORDINAL",
+    "ZE_AFFINITY_MASK",
+    "OMP_PLACES",
+    "GOMP_CPU_AFFINITY",
+];
+
+/// The variables in which launchers give a process its rank. A model finds its own there, whichever process its keeper is.
+const RANKS: [&str; 3] = ["OMPI_COMM_WORLD_RANK", "PMIX_RANK", "SLURM_PROCID"];
+
+fn is_local(name: &OsString) -> bool {
+    LOCAL.iter().any(|start| name.as_encoded_bytes().starts_with(start.as_bytes()))
+}
+
+/// How a rank's variables differ from rank 0's. `None` stands for one that it lacks.
+type Difference = BTreeMap<OsString, Option<OsString>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Births {
+    first: Variables,
+    differences: BTreeMap<Rank, Difference>,
+    /// What rank 0's standard input had, when the keepers last met.
+    pub input: Recording,
+}
+
+impl Births {
+    /// All keepers call it, when they first meet.
+    pub fn collect(comm: &Communicator) -> Result<Self> {
+        let own: Variables =
+            shoal_os::beginning::environment()?.into_iter().filter(|it| !is_local(&it.0)).collect();
+        let first = sharing::broadcast(comm, &own, 0)?;
+        let difference = Some(difference(&first, &own)).filter(|it| !it.is_empty());
+        let differences = BTreeMap::from_iter(sharing::gather(comm, difference.as_ref())?);
+        if let Some(lost) = sharing::heaviest(comm, comm.is_replacement().into())?
+            && let Some(name) = differences.values().flat_map(Difference::keys).next()
+        {
+            let name = name.display();
+            return Err(Error::Final(format!(
+                "rank {lost} was lost as it started, and nobody knows its environment; the ranks differ in {name}"
+            )));
+        }
+        Ok(Self { first, differences, input: Recording::default() })
+    }
+
+    /// The variables for the model of `rank`, on this host.
+    pub fn variables(&self, rank: Rank, is_spare: bool) -> io::Result<Variables> {
+        let own = Variables::from_iter(shoal_os::beginning::environment()?);
+        Ok(if is_spare { self.take_over(rank, own) } else { own })
+    }
+
+    fn take_over(&self, rank: Rank, mut own: Variables) -> Variables {
+        own.retain(|name, _| is_local(name));
+        own.extend(self.first.clone());
+        for (name, value) in self.differences.get(&rank).into_iter().flatten() {
+            match value {
+                Some(value) => own.insert(name.clone(), value.clone()),
+                None => own.remove(name),
+            };
+        }
+        for name in RANKS {
+            own.entry(name.into()).and_modify(|value| *value = rank.to_string().into());
+        }
+        own
+    }
+}
+
+fn difference(first: &Variables, own: &Variables) -> Difference {
+    let differing = first.keys().chain(own.keys()).filter(|&name| first.get(name) != own.get(name));
+    differing.map(|name| (name.clone(), own.get(name).cloned())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn variables(pairs: &[(&str, &str)]) -> Variables {
+        pairs.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+    }
+
+    #[test]
+    fn a_spare_gets_the_lost_ranks_variables_and_keeps_those_of_its_host() {
+        let first = variables(&[("ROLE", "ocean"), ("LEADS", "1"), ("STEPS", "9")]);
+        let lost = variables(&[("ROLE", "ice"), ("STEPS", "9"), ("TILE", "3")]);
+        let differences = [(3, difference(&first, &lost))].into();
+        let births = Births { first, differences, input: Recording::default() };
+        let spare =
+            variables(&[("ROLE", "spare"), ("IDLE", "1"), ("SLURMD_NODENAME", "n9"), ("SLURM_PROCID", "8")]);
+        let expected = [
+            ("ROLE", "ice"),
+            ("STEPS", "9"),
+            ("TILE", "3"),
+            ("SLURMD_NODENAME", "n9"),
+            ("SLURM_PROCID", "3"),
+        ];
+        assert_eq!(births.take_over(3, spare), variables(&expected));
+    }
+}

@@ -1,0 +1,43 @@
+//! The bounds of a keeper.
+
+use std::time::Duration;
+
+/// The keepers give up once the model has crashed, or failed to start, so often with no new checkpoint and no keeper lost.
+/// The bug is then likely its own. SIGKILL does not count here, since it comes from outside.
+pub const CRASHES: u32 = 3;
+
+/// The same for faults of any kind. These are then such that starting again does not mend them.
+pub const FUTILE_PASSES: u32 = 10;
+
+/// While the keepers wait for new spares: how often each looks whether a node has joined, and how often all try to rebuild
+/// anyway, since a silent spare may answer again.
+pub const NEWCOMER_POLL: Duration = Duration::from_millis(20);
+pub const REBUILD_PERIOD: Duration = Duration::from_secs(5);
+
+/// How long a model that has begun to end may take, before its keeper votes without its status. It may be writing a core.
+pub const ENDING_TIME: Duration = Duration::from_secs(6);
+
+/// How long a model has to save its output once the job has failed.
+pub const SAVING_TIME: Duration = Duration::from_millis(1500);
+
+/// How long the end of a model counts as its answer to a request to end. After that, the model has chosen to go on.
+pub const OBEDIENCE: Duration = Duration::from_secs(60);
+
+/// How long a keeper leaves it to another to end a job that has failed.
+pub const DEFERENCE: Duration = Duration::from_secs(2);
+
+/// How long the processes that a dead model has left may take to end by themselves, as a filter does. They are looked at so often.
+pub const ORPHAN_TIME: Duration = Duration::from_millis(500);
+pub const ORPHAN_POLL: Duration = Duration::from_millis(5);
+
+/// The most of a pipe that is looked at ahead of the model. A pipe holds so much by default.
+pub const PEEK_BYTES: usize = 64 << 10;
+
+/// A pipe of this size is writable only when it is empty.
+pub const PAGE_BYTES: usize = 4096;
+
+/// The most of rank 0's standard input that all keepers hold for a spare. That of any other rank is held only if it is the same.
+pub const SHARED_INPUT_BYTES: usize = 1 << 20;
+
+/// The stack of the thread that makes a keeper's blocking calls.
+pub const STACK_BYTES: usize = 512 << 10;

@@ -1,0 +1,246 @@
+//! Attending to a model, from its start until the keepers must vote.
+//!
+//! The keeper's first thread sleeps on the model, on signals and on a bell. A call that waits for other keepers runs on a
+//! second thread, so the model is served all the time.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+use std::{io, thread};
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::process::Signal;
+use shoal::progress::ending;
+use shoal::{Communicator, Operation};
+use shoal_os::process::thread_with_stack;
+
+use crate::birth::Births;
+use crate::input::{Input, Recording};
+use crate::limits::{ENDING_TIME, SAVING_TIME, STACK_BYTES};
+use crate::model::{Model, Phase};
+use crate::reason::{self, Kind, Reason};
+use crate::server::{Pairs, Stage};
+use crate::signals::{self, Signals};
+use crate::{Error, Hooks, Result, sharing};
+
+/// All that a keeper attends to, beside its job.
+pub struct Post {
+    pub model: Option<Model>,
+    pub input: Input,
+    pub signals: Signals,
+    /// What the keeper itself has found wrong in this pass.
+    pub finding: Option<Reason>,
+    hooks: Hooks,
+    bell: Arc<OwnedFd>,
+}
+
+/// How the attending has ended.
+pub enum Outcome {
+    /// The keepers must vote.
+    Vote,
+    /// Every model has finalized, or none has used MPI.
+    Done,
+}
+
+fn ring(bell: &OwnedFd) {
+    let _ = rustix::io::write(bell, &1u64.to_ne_bytes());
+}
+
+impl Post {
+    pub fn new(input: Input, hooks: Hooks) -> io::Result<Self> {
+        let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        Ok(Self { model: None, input, signals: Signals::catch()?, finding: None, hooks, bell })
+    }
+
+    /// Sleeps until something happens, or until `deadline`, and attends to it.
+    pub fn step(&mut self, deadline: Option<Instant>) {
+        let model = self.model.as_ref();
+        let is_fed = model.is_some_and(|it| it.ending.is_none()) && self.finding.is_none();
+        let feeding = self.input.feeder().filter(|_| is_fed).and_then(|it| it.interest());
+        let readable = [
+            model.and_then(|it| it.link.as_ref().map(AsFd::as_fd)),
+            model.and_then(|it| it.session.file()),
+            Some(self.bell.as_fd()),
+            Some(self.signals.as_fd()),
+        ];
+        let interests = readable.into_iter().flatten().map(|file| (file, PollFlags::IN)).chain(feeding);
+        let mut watched =
+            Vec::from_iter(interests.map(|(file, flags)| PollFd::from_borrowed_fd(file, flags)));
+        let timeout = deadline.and_then(|it| Timespec::try_from(it - Instant::now()).ok());
+        let _ = poll(&mut watched, timeout.as_ref());
+        let is_link_ready = !watched[0].revents().is_empty();
+
+        let _ = rustix::io::read(&self.bell, &mut [0; size_of::<u64>()]);
+        if self.signals.pass_on(self.model.as_ref().and_then(Model::pid)) {
+            (self.hooks.start_saving)();
+        }
+        if let Err(error) = self.serve(is_link_ready) {
+            reason::note(&mut self.finding, error.into());
+        }
+    }
+
+    /// A model's last words come before the news of its end.
+    fn serve(&mut self, is_link_ready: bool) -> Result {
+        let Some(model) = &mut self.model else { return Ok(()) };
+        model.reap();
+        model.session.serve();
+        if model.session.wants_flush {
+            model.session.give_receipt(ending::await_output());
+        }
+        let fed = self.input.feeder().map_or(Ok(()), |feeder| feeder.feed());
+        model.listen(is_link_ready, &mut self.input, &mut self.signals)?;
+        fed
+    }
+
+    /// Attends to the model while another thread makes `calls`. If the pass meets trouble here, `comm` is revoked.
+    pub fn during<T: Send>(&mut self, comm: Option<&Communicator>, calls: impl FnOnce() -> T + Send) -> T {
+        let (bell, is_done, mut comm) = (self.bell.clone(), AtomicBool::new(false), comm);
+        thread::scope(|scope| {
+            let caller = thread_with_stack(STACK_BYTES).spawn_scoped(scope, || {
+                let result = calls();
+                is_done.store(true, SeqCst);
+                ring(&bell);
+                result
+            });
+            let caller =
+                caller.unwrap_or_else(|cause| crate::refuse(&shoal_os::process::explain_no_thread(cause)));
+            while !is_done.load(SeqCst) {
+                self.step(None);
+                if let Some(comm) = comm.take_if(|_| self.trouble().is_some()) {
+                    comm.revoke();
+                }
+            }
+            caller.join().expect("a panic ends the process")
+        })
+    }
+
+    /// Why this pass cannot go on, as far as is known here.
+    pub fn trouble(&self) -> Option<Reason> {
+        let mut trouble = self.finding.clone();
+        if let Some(reason) = self.model.as_ref().and_then(Model::trouble) {
+            reason::note(&mut trouble, reason);
+        }
+        trouble
+    }
+
+    /// Whether a fault would now start the model again. Start-up is always repeated, since the program has yet to begin its work.
+    pub fn is_restartable(&self) -> bool {
+        self.model.as_ref().is_none_or(|model| match model.phase {
+            Phase::Before => model.session.stage < Stage::Running,
+            Phase::Restartable | Phase::Leaving => true,
+            Phase::After => false,
+        })
+    }
+
+    pub fn attend(&mut self, comm: &Communicator, births: &mut Births, may_be_absent: bool) -> Outcome {
+        let bell = self.bell.clone();
+        comm.ring_at_trouble(move || ring(&bell));
+        loop {
+            // Otherwise the model finds out for itself, as in a job without keepers.
+            if let Some(failure) = comm.lost_member("the pass").filter(|_| self.is_restartable()) {
+                reason::note(&mut self.finding, Error::Call(shoal::Error::Failure(failure)).into());
+            }
+            let Some(model) = self.model.as_ref().filter(|_| self.trouble().is_none()) else {
+                return Outcome::Vote;
+            };
+            if model.session.stage == Stage::Finalized && !model.session.has_failed_finalize {
+                return Outcome::Done;
+            } else if model.phase == Phase::Leaving || comm.is_revoked() {
+                return Outcome::Vote;
+            } else if model.session.is_at_fence || model.is_absent() {
+                match self.fence(comm, births, may_be_absent) {
+                    Ok(Some(outcome)) => return outcome,
+                    Ok(None) => {}
+                    Err(error) => reason::note(&mut self.finding, error.into()),
+                }
+            } else {
+                self.step(None);
+            }
+        }
+    }
+
+    /// Each fence is also a chance to hand on what has come on rank 0's standard input.
+    fn fence(
+        &mut self,
+        comm: &Communicator,
+        births: &mut Births,
+        may_be_absent: bool,
+    ) -> Result<Option<Outcome>> {
+        let model = self.model.as_mut().expect("it is at the fence");
+        let (is_absent, pairs) = (model.is_absent(), model.session.news());
+        let input =
+            (comm.rank() == 0).then(|| self.input.record()).transpose()?.filter(|it| *it != births.input);
+        let own: Option<(Pairs, Option<Recording>)> =
+            (!pairs.is_empty() || input.is_some()).then_some((pairs, input));
+        let (absent, news) = self.during(Some(comm), || -> Result<_> {
+            let absent = comm.allreduce_one(usize::from(is_absent), Operation::Sum)?;
+            Ok((absent, sharing::gather(comm, own.as_ref())?))
+        })?;
+        if absent == comm.size() && may_be_absent {
+            return Ok(Some(Outcome::Done));
+        } else if is_absent {
+            return Err(Error::Final(format!(
+                "rank {} exited with status 0 without calling MPI_Init",
+                comm.rank()
+            )));
+        } else if absent > 0 {
+            return Ok(Some(Outcome::Vote));
+        }
+        let mut all = Pairs::new();
+        for (_, (pairs, input)) in news {
+            all.extend(pairs);
+            births.input = input.unwrap_or(std::mem::take(&mut births.input));
+        }
+        let model = self.model.as_mut().expect("it is at the fence");
+        model.session.release(all);
+        if let Some(pid) =
+            model.pid().filter(|_| model.session.stage == Stage::Running && crate::restarts().is_some())
+        {
+            self.signals.pay(pid);
+        }
+        Ok(None)
+    }
+
+    /// Before a vote. A model that has begun to end, or may be acting on a request to end, gets the time to show how.
+    pub fn settle(&mut self) {
+        let start = Instant::now();
+        self.step(Some(start));
+        while let Some(model) = self.model.as_ref().filter(|it| it.ending.is_none() && it.trouble().is_none())
+        {
+            let is_at_work = model.session.stage == Stage::Running && model.phase != Phase::Leaving;
+            let request = signals::open_request().filter(|_| is_at_work).map(|(_, end)| end);
+            match request.max(model.is_ending().then_some(start + ENDING_TIME)) {
+                Some(deadline) if Instant::now() < deadline => self.step(Some(deadline)),
+                _ => break,
+            }
+        }
+    }
+
+    /// For a job that has failed. The model first saves its output.
+    pub fn stop_model(&mut self) {
+        let deadline = Instant::now() + SAVING_TIME;
+        if let Some(model) = self.model.as_ref().filter(|it| !it.is_ending()) {
+            model.signal(Signal::TERM);
+            model.signal(Signal::CONT);
+        }
+        while self.model.as_ref().is_some_and(|it| it.ending.is_none()) && Instant::now() < deadline {
+            self.step(Some(deadline));
+        }
+        self.kill_model();
+    }
+
+    pub fn kill_model(&mut self) {
+        if let Some(mut model) = self.model.take() {
+            model.kill();
+            if let Some(feeder) = self.input.feeder() {
+                let _ = feeder.note_reading();
+            }
+        }
+    }
+
+    pub fn refuse(&mut self, text: String) {
+        reason::note(&mut self.finding, Reason::new(Kind::Refusal, text));
+    }
+}

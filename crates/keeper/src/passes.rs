@@ -1,0 +1,270 @@
+//! The loop of passes.
+//!
+//! ```text
+//!  +--> meet --> start the model --> attend --> vote -- all leave the loop --> attend --> finalize, and pass on the status
+//!  |      |                            |         | |                            |
+//!  |      +--------- a fault ----------+---------+ +-- final, or futile --> save the checkpoint, and abort <--+
+//!  +------- rebuild, with spares <-- kill the model
+//! ```
+//!
+//! Trouble may show on only some ranks. But it revokes the keepers' communicator, and so every path leads to the vote, which
+//! gives all the same answer. Meeting is part of a pass, so a fault during a recovery is just another pass that has failed.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+use std::{env, fs};
+
+use serde::{Deserialize, Serialize};
+use shoal::Communicator;
+use shoal::link::page::{Welcome, Word, word};
+
+use crate::birth::Births;
+use crate::input::Input;
+use crate::limits::{CRASHES, FUTILE_PASSES};
+use crate::model::{Model, Phase, withhold_launchers_files};
+use crate::orphans::Orphans;
+use crate::pass::{Outcome, Post};
+use crate::reason::{self, Kind, Reason};
+use crate::votes::{Voter, is_overdue};
+use crate::{Error, Hooks, Result, duties, restarts, sharing, signals};
+
+// What a keeper may raise in the vote on a pass.
+/// Its model is not waiting to leave the loop.
+const IS_UNFINISHED: u32 = 1;
+const IS_FINAL: u32 = 1 << 1;
+const IS_RESTARTABLE: u32 = 1 << 2;
+const HAS_ENTERED_LOOP: u32 = 1 << 3;
+const HAS_COMMITTED: u32 = 1 << 4;
+const HAS_CRASHED: u32 = 1 << 5;
+const HAS_MET_FAULT: u32 = 1 << 6;
+const HAS_MET_OUTAGE: u32 = 1 << 7;
+/// Its model has ended on request. It leaves after the vote.
+const HAS_OBEYED: u32 = 1 << 8;
+
+/// What all keepers know alike. A spare is told it when they meet.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct History {
+    /// How often the keepers have met.
+    passes: u64,
+    /// How many passes have ended in a fault.
+    restarts: u32,
+    /// How many in a row have, with no new checkpoint and no keeper lost, and how many of those by a crash.
+    futile_passes: u32,
+    crashes: u32,
+    has_entered_loop: bool,
+    births: Option<Births>,
+}
+
+pub struct Keeper<'job> {
+    pub comm: Communicator<'job>,
+    pub hooks: Hooks,
+    pub post: Post,
+    pub orphans: Option<Orphans>,
+    history: History,
+    /// Whether the program had begun when this process became its keeper.
+    is_late: bool,
+    /// Whether this is a spare that has yet to start a model.
+    is_new: bool,
+    /// Why the last pass has ended, as far as is known here.
+    cause: Option<Reason>,
+    /// The count of commits when this pass began.
+    commits: u64,
+    /// When the passes have begun to be futile.
+    futile_since: Option<Instant>,
+}
+
+impl<'job> Keeper<'job> {
+    pub fn new(comm: Communicator<'job>, hooks: Hooks, is_late: bool) -> Result<Self> {
+        withhold_launchers_files();
+        Ok(Self {
+            is_new: comm.is_replacement(),
+            comm,
+            hooks,
+            post: Post::new(Input::own(is_late)?, hooks)?,
+            orphans: Some(Orphans::adopt()?),
+            history: History::default(),
+            is_late,
+            cause: None,
+            commits: 0,
+            futile_since: None,
+        })
+    }
+
+    pub fn run(mut self) -> ! {
+        loop {
+            if let Err(error) = self.begin_pass() {
+                reason::note(&mut self.post.finding, error.into());
+            }
+            if let Err(error) = self.see_pass_through().and_then(|()| self.rebuild()) {
+                self.fail_for(error)
+            }
+        }
+    }
+
+    fn begin_pass(&mut self) -> Result {
+        self.commits = word(Word::Commits).load(Relaxed);
+        let (comm, history, cause) = (&self.comm, &mut self.history, &mut self.cause);
+        self.post.during(None, || meet(comm, history, cause))?;
+        let births = self.history.births.as_ref().expect("the keepers have met");
+        if std::mem::take(&mut self.is_new) && comm.rank() == 0 {
+            self.post.input = Input::of_lost_rank(births.input.clone())?;
+        }
+        let pass = self.history.passes - 1;
+        self.post.during(None, || duties::before_pass(comm, pass).and_then(|()| Ok(comm.barrier()?)))?;
+        let cause = self.cause.take();
+        let welcome = Welcome {
+            pass,
+            was_on_purpose: cause.as_ref().is_some_and(|it| it.kind == Kind::Purpose),
+            cause: cause.map(|it| it.text),
+            is_restartable: self.history.has_entered_loop || restarts().is_some(),
+            has_restarts: restarts().is_some(),
+            site: comm.site(),
+        };
+        let variables = births.variables(comm.rank(), comm.is_replacement())?;
+        let input = self.post.input.begin_pass()?;
+        self.post.model = Some(Model::start(comm, &welcome, variables, input, &self.post.signals)?);
+        Ok(())
+    }
+
+    /// It returns only if the model is to be started again, and is dead.
+    fn see_pass_through(&mut self) -> shoal::Result<()> {
+        loop {
+            let may_be_absent = !self.is_late && self.history.passes == 1;
+            if let Some(births) = self.history.births.as_mut()
+                && let Outcome::Done = self.post.attend(&self.comm, births, may_be_absent)
+            {
+                self.finish()
+            }
+            let own = self.cast_ballot();
+            let voter = Voter { comm: &self.comm, hooks: self.hooks };
+            let (raised, loss) = self.post.during(None, || voter.any(own))?;
+            if raised & IS_UNFINISHED == 0 && loss.is_none() {
+                self.leave_loop();
+                continue;
+            }
+            self.comm.revoke();
+            if let Some(loss) = &loss {
+                let text = self.comm.lost_member("the pass").unwrap_or(loss.clone());
+                reason::note(&mut self.cause, Reason::new(Kind::Loss, text));
+            }
+            if own & HAS_OBEYED != 0 {
+                self.obey()
+            } else if raised & IS_FINAL != 0 || raised & IS_RESTARTABLE == 0 {
+                // In the loop, a fault of the same moment would not have ended the job.
+                let is_outweighed = |it: &mut Reason| raised & IS_RESTARTABLE != 0 && !it.is_final();
+                self.cause.take_if(is_outweighed);
+                self.fail(self.cause.clone())
+            } else if raised & HAS_OBEYED != 0 {
+                (self.hooks.start_saving)();
+            }
+            self.post.kill_model();
+            self.post.signals.renew_request();
+            self.orphans.iter().for_each(Orphans::kill);
+            return self.count_pass(raised, loss.is_some() || raised & HAS_OBEYED != 0);
+        }
+    }
+
+    /// Calls the other keepers to the vote if need be, and returns this one's flags.
+    fn cast_ballot(&mut self) -> u32 {
+        // A model that cannot start again is left to find a crash for itself, as in a job without keepers.
+        let is_urgent =
+            |it: Reason| self.post.is_restartable() || matches!(it.kind, Kind::Abort | Kind::Refusal);
+        if self.post.trouble().is_some_and(is_urgent) {
+            self.comm.revoke();
+        }
+        self.post.settle();
+        let (trouble, model) = (self.post.trouble(), self.post.model.as_ref());
+        let (kind, phase) = (trouble.as_ref().map(|it| it.kind), model.map(|it| it.phase));
+        let has_obeyed = self.has_obeyed();
+        let has_aborted = model.is_some_and(|it| it.session.abort.is_some());
+        let is_final =
+            trouble.as_ref().is_some_and(Reason::is_final) || has_aborted || phase == Some(Phase::After);
+        let flags = [
+            (IS_UNFINISHED, phase != Some(Phase::Leaving) || trouble.is_some()),
+            (IS_FINAL, is_final && !has_obeyed),
+            (IS_RESTARTABLE, self.post.is_restartable()),
+            (HAS_ENTERED_LOOP, matches!(phase, Some(Phase::Restartable | Phase::Leaving))),
+            (HAS_COMMITTED, word(Word::Commits).load(Relaxed) > self.commits),
+            (HAS_CRASHED, matches!(kind, Some(Kind::Crash | Kind::FailedStart))),
+            (HAS_MET_FAULT, kind > Some(Kind::Purpose)),
+            (HAS_MET_OUTAGE, kind == Some(Kind::Outage)),
+            (HAS_OBEYED, has_obeyed),
+        ];
+        self.post.finding = None;
+        trouble.into_iter().for_each(|it| reason::note(&mut self.cause, it));
+        flags.into_iter().filter(|&(_, holds)| holds).map(|(flag, _)| flag).sum()
+    }
+
+    fn leave_loop(&mut self) {
+        if let Some(Err(cause)) = self.post.input.feeder().map(|feeder| feeder.end_loop()) {
+            self.post.refuse(Error::from(cause).to_string());
+        }
+        self.post.model.iter_mut().for_each(Model::let_leave);
+    }
+
+    /// Ends the job if starting again has not helped.
+    fn count_pass(&mut self, raised: u32, has_lost_keeper: bool) -> shoal::Result<()> {
+        let history = &mut self.history;
+        history.has_entered_loop |= raised & HAS_ENTERED_LOOP != 0;
+        let is_fault = has_lost_keeper || raised & HAS_MET_FAULT != 0;
+        if has_lost_keeper || raised & HAS_COMMITTED != 0 {
+            (history.futile_passes, history.crashes, self.futile_since) = (0, 0, None);
+        }
+        history.restarts += u32::from(is_fault);
+        history.futile_passes += u32::from(is_fault && !has_lost_keeper);
+        history.crashes += u32::from(raised & HAS_CRASHED != 0 && !has_lost_keeper);
+        // An outage is waited for, however many passes that takes.
+        let since = *self.futile_since.get_or_insert_with(Instant::now);
+        let may_pass = raised & HAS_MET_OUTAGE != 0 && !is_overdue(&self.comm, since);
+        let why = match restarts() {
+            Some(most) => (history.restarts > most).then(|| format!("all {most} restarts are used up")),
+            None if history.crashes >= CRASHES => {
+                Some(format!("the model has failed {CRASHES} times with no new checkpoint"))
+            }
+            None if history.futile_passes >= FUTILE_PASSES && !may_pass => {
+                Some(format!("{FUTILE_PASSES} recoveries in a row have not helped"))
+            }
+            None => None,
+        };
+        // A spare that has missed the meeting has other counts, and clocks differ.
+        let voter = Voter { comm: &self.comm, hooks: self.hooks };
+        if self.post.during(None, || voter.any(why.is_some().into()))?.0 != 0 {
+            let why = why.unwrap_or("starting again has not helped".into());
+            self.fail(self.cause.clone().map(|it| it.given_up(&why)))
+        }
+        Ok(())
+    }
+
+    fn rebuild(&mut self) -> shoal::Result<()> {
+        let voter = Voter { comm: &self.comm, hooks: self.hooks };
+        let mut broken_since = self.futile_since;
+        // `shoal run` knows whether a respawn may yet let the model act on a request to end.
+        let is_ending = || match env::var_os(shoal::init::ENDING_VARIABLE) {
+            Some(mark) => fs::metadata(mark).is_ok(),
+            None => signals::is_ordered_to_end(),
+        };
+        self.comm = self.post.during(None, || voter.rebuild(&is_ending, &mut broken_since))?;
+        Ok(())
+    }
+}
+
+/// Tells the spares what the others know, and all why the last pass has ended.
+fn meet(comm: &Communicator, history: &mut History, cause: &mut Option<Reason>) -> Result {
+    let [least, most] = {
+        let mut bounds = [!history.passes, history.passes];
+        comm.allreduce(shoal::InPlace, &mut bounds, shoal::Operation::Max)?;
+        [!bounds[0], bounds[1]]
+    };
+    if least < most {
+        let veteran = sharing::heaviest(comm, (history.passes == most).into())?.expect("one has the most");
+        *history = sharing::broadcast(comm, history, veteran)?;
+    }
+    if history.births.is_none() {
+        history.births = Some(Births::collect(comm)?);
+    }
+    if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
+        *cause = sharing::broadcast(comm, cause, witness)?;
+    }
+    history.passes += 1;
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! This process as it was when the library was loaded, so that it can start its own program afresh.
+
+use std::ffi::{OsStr, OsString, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::LazyLock;
+use std::{env, fs, io};
+
+use rustix::process::{Resource, Rlimit, getrlimit};
+
+use crate::arguments;
+use crate::launch::{start_bound, start_with_file_limit};
+
+struct Beginning {
+    directory: Option<PathBuf>,
+    file_limit: Rlimit,
+    input_position: u64,
+}
+
+static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
+    directory: env::current_dir().ok(),
+    file_limit: getrlimit(Resource::Nofile),
+    input_position: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
+});
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static NOTE_BEFORE_MAIN: extern "C" fn() = note;
+
+/// Only the first call counts, which is that of the loader at the latest.
+pub extern "C" fn note() {
+    LazyLock::force(&BEGINNING);
+}
+
+/// Where standard input stood, if that is a file.
+pub fn input_position() -> u64 {
+    BEGINNING.input_position
+}
+
+/// The variables with which the process was started, whatever it has set since.
+pub fn environment() -> io::Result<Vec<(OsString, OsString)>> {
+    let split = |entry: &[u8]| {
+        let (name, value) = entry.split_at(entry.iter().position(|&byte| byte == b'=')?);
+        Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
+    };
+    Ok(fs::read("/proc/self/environ")?.split(|&byte| byte == 0).filter_map(split).collect())
+}
+
+/// Runs the same executable, even if its file has been replaced, with the same arguments, directory, limits and processors.
+pub fn command() -> Command {
+    const OWN: &str = "/proc/self/exe";
+    let identity = |path: &PathBuf| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    // The second gives the child the name `exe`.
+    let path = env::current_exe().ok().filter(|path| identity(path) == identity(&OWN.into()));
+    let mut command = Command::new(path.unwrap_or_else(|| OWN.into()));
+    if let [name, rest @ ..] = arguments::original() {
+        command.arg0(name).args(rest);
+    }
+    if let Some(directory) =
+        BEGINNING.directory.as_ref().filter(|&it| env::current_dir().is_ok_and(|now| now != *it))
+    {
+        command.current_dir(directory);
+    }
+    start_with_file_limit(&mut command, BEGINNING.file_limit);
+    let processors = openmp_processors();
+    if !processors.is_empty() {
+        start_bound(&mut command, &processors);
+    }
+    command
+}
+
+/// Those of all OpenMP's places. Its runtime binds the first thread to the first of them, even as it is loaded.
+fn openmp_processors() -> Vec<usize> {
+    // SAFETY: each symbol is OpenMP's function of this type, or else null. The last fills in as many numbers as the second gives.
+    unsafe {
+        let find = |name: &std::ffi::CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let places: Option<extern "C" fn() -> c_int> = std::mem::transmute(find(c"omp_get_num_places"));
+        let count: Option<extern "C" fn(c_int) -> c_int> =
+            std::mem::transmute(find(c"omp_get_place_num_procs"));
+        let list: Option<extern "C" fn(c_int, *mut c_int)> =
+            std::mem::transmute(find(c"omp_get_place_proc_ids"));
+        let (Some(places), Some(count), Some(list)) = (places, count, list) else { return Vec::new() };
+        let of_place = |place| {
+            let mut processors = vec![0; count(place) as usize];
+            list(place, processors.as_mut_ptr());
+            processors
+        };
+        (0..places()).flat_map(of_place).map(|processor| processor as usize).collect()
+    }
+}

@@ -1,0 +1,48 @@
+//! What a keeper needs of its job, beyond the calls of any program.
+
+use super::Communicator;
+use crate::init::calibration;
+use crate::link::page::Site;
+use crate::{Failure, raw};
+
+impl<'job> Communicator<'job> {
+    /// The process's membership of the job.
+    pub fn job(&self) -> &'job raw::Job {
+        self.job
+    }
+
+    /// A key that only the job's processes know. Messages are authenticated, but only what a caller seals is secret.
+    pub fn sealing_key(&self) -> [u8; 16] {
+        self.job.runtime.sealing_key
+    }
+
+    /// What a model that this process starts is to know of this job.
+    pub fn site(&self) -> Site {
+        let machine = calibration::encode(self.job.machine());
+        Site { job_id: self.job_id(), machine, addresses: self.job.addresses.clone() }
+    }
+
+    /// The error that a call would get for a member that has failed or is silent, or for this process's own exclusion.
+    pub fn lost_member(&self, call: &str) -> Option<Failure> {
+        let comm = self.raw.comm;
+        self.job
+            .runtime
+            .with(|engine| engine.check_members(comm, call).and(engine.check_none_silent(comm, call)).err())
+    }
+
+    /// Has some thread call `ring` while it is closed or has a [lost member](Self::lost_member), so that the caller may sleep
+    /// outside the library. That must not call the library. It replaces the one before, for any communicator.
+    pub fn ring_at_trouble(&self, ring: impl Fn() + Send + 'static) {
+        // The engine forgets a communicator that is dropped.
+        let raw = std::sync::Arc::downgrade(&self.raw);
+        let comm = self.raw.comm;
+        self.job.runtime.on_tick(Box::new(move |engine| {
+            if raw.strong_count() > 0
+                && (engine.is_closed(comm)
+                    || engine.check_members(comm, "").and(engine.check_none_silent(comm, "")).is_err())
+            {
+                ring();
+            }
+        }));
+    }
+}
