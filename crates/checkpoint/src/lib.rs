@@ -32,6 +32,7 @@ mod checkpoints;
 mod disk;
 mod error;
 mod image;
+mod keeping;
 mod limits;
 mod memory;
 mod partners;
@@ -46,6 +47,7 @@ mod windows;
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
+pub use crate::keeping::{enter_keeper, enter_keeper_late};
 pub use crate::resilient::{check_no_earlier_loop, run_resilient, run_resilient_with};
 pub use crate::windows::{Moments, WindowUse};
 

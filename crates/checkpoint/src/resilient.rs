@@ -55,6 +55,7 @@ pub fn run_resilient_with<'job, T>(
     on_exclusion: fn(),
     pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
+    crate::enter_keeper_late(&world)?;
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
     if !world.is_world() || world.has_been_used() {

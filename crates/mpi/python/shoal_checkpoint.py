@@ -27,6 +27,10 @@ def _check(code: int) -> None:
         raise MPI.Exception(code)
 
 
+# This process becomes the keeper, and starts the script again. There the call returns at once.
+_check(_library.MPIX_Enter_keeper())
+
+
 def run_resilient(model: Callable[[], T]) -> T:
     """Calls `model` until it has returned on every rank, and gives its result.
 

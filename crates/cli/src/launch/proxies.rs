@@ -126,7 +126,7 @@ fn proxy_command(
     command.env("SHOAL_SPARES", job.spares.to_string());
     // Python buffers by itself, out of the library's reach.
     command.env("PYTHONUNBUFFERED", env::var_os("PYTHONUNBUFFERED").unwrap_or("1".into()));
-    command.env_remove("SHOAL_EMULATION").env_remove("PMI_PORT");
+    command.env_remove("SHOAL_EMULATION").env_remove("PMI_PORT").env_remove(shoal::link::VARIABLE);
     if let Some(emulated_network) = emulated_network {
         fcntl_setfd(emulated_network, FdFlags::empty())?;
         command.env("SHOAL_EMULATION", emulated_network.as_fd().as_raw_fd().to_string());

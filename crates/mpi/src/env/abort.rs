@@ -15,6 +15,7 @@ use crate::abi::*;
 use crate::comm;
 use crate::env::init;
 use crate::error::{Cause, Error};
+use crate::ft::keeping;
 use crate::limits::{ENDING_TIMEOUT, LINE_TIMEOUT, REPORT_TIMEOUT};
 
 #[global_allocator]
@@ -27,10 +28,18 @@ static HEAP: exit::Heap = exit::Heap;
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         // A program that calls none of the recovery functions has no use for one.
-        exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
+        let wants_keeper = keeping::wants_keeper();
+        exit::raise_shield(
+            "libmpi",
+            if wants_keeper { &keeping::STARTS } else { &["MPIX_Comm_", "MPIX_Run_resilient"] },
+        );
         shoal::init::outlet::note_given_streams();
+        if wants_keeper {
+            crate::guard::end_on_panic();
+            shoal_checkpoint::enter_keeper();
+        }
         // A serial tool that was only built with `mpicc` is no rank, even if it asks `MPI_Initialized`.
-        if exit::may_call("libmpi", &["MPI_Init\0", "MPI_Init_", "MPI_Session_init"]) {
+        if exit::may_call("libmpi", &keeping::STARTS) {
             shoal::init::rank_monitor::watch_from_loading();
             shoal::init::input::watch_from_loading();
         }

@@ -2,6 +2,7 @@
 
 pub(crate) mod arrays;
 mod baseline;
+pub(crate) mod keeping;
 pub(crate) mod resilient;
 
 use std::cell::Cell;

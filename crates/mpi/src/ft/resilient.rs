@@ -78,6 +78,7 @@ pub fn is_in_pass() -> bool {
 
 pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Result {
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
+    super::keeping::enter_keeper()?;
     shoal_checkpoint::check_no_earlier_loop().map_err(|error| Error::new(ERR_OTHER, error))?;
     let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);

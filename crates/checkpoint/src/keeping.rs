@@ -1,0 +1,31 @@
+//! Putting a process under a [keeper](shoal_keeper), without which it has no resilient loop.
+
+use shoal::{Communicator, link};
+use shoal_keeper::Hooks;
+
+use crate::error::{Result, fail};
+
+const HOOKS: Hooks = Hooks { start_saving: || {}, finish_saving: || {}, finish_run: || {} };
+
+/// Makes this process the keeper of its own command, and returns in the model that it starts.
+///
+/// The loop would do that by itself, but all that the program does before the loop is then done twice. So call this first in `main`.
+pub fn enter_keeper() {
+    if !link::is_kept() {
+        shoal_keeper::keep(None, HOOKS)
+    }
+}
+
+/// Like [`enter_keeper`], for a process that has joined its job.
+pub fn enter_keeper_late(world: &Communicator) -> Result {
+    if link::is_kept() {
+        return Ok(());
+    }
+    if !world.is_world() || world.has_been_used() {
+        fail!(
+            Misuse,
+            "the program communicated before the resilient loop, which a spare could not do; move that inside, or enter the keeper before it"
+        );
+    }
+    shoal_keeper::keep(Some(world.clone()), HOOKS)
+}
