@@ -17,10 +17,13 @@ use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal::Rank;
+use shoal_os::Bytes;
 use shoal_os::descriptor::above_standard;
+use shoal_os::slot::Slot;
 
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::image::{Image, Label, checksum};
@@ -163,7 +166,7 @@ impl Disk {
     }
 
     /// Returns once the image would outlive a loss of power.
-    pub fn write(&self, label: Label, image: &Image) -> Result {
+    pub fn write(&self, label: Label, image: &Image<impl Bytes>) -> Result {
         let (folder, path) = (self.folder(label), self.file(label, image.header.rank));
         // In a rescue, both holders of an image may write it.
         let unfinished = folder.join(format!("unfinished-{}-{:016x}", image.header.rank, draw_id()));
@@ -208,12 +211,20 @@ impl Disk {
         Ok(fs::remove_file(voucher).is_ok())
     }
 
-    /// The image takes over the memory of `buffer`.
-    pub fn read(&self, label: Label, rank: Rank, mut buffer: Vec<u8>) -> Result<Image> {
+    /// Reads into a slot of the size that `find_slot` is asked for.
+    pub fn read(
+        &self,
+        label: Label,
+        rank: Rank,
+        find_slot: impl FnOnce(usize) -> io::Result<Slot>,
+    ) -> Result<Image> {
         let path = self.file(label, rank);
-        buffer.clear();
-        open(&path).and_then(|mut file| file.read_to_end(&mut buffer)).map_err(cannot("read", &path))?;
-        match Image::open(buffer.into()) {
+        let attempt = || {
+            let mut file = open(&path)?;
+            let mut slot = find_slot(file.metadata()?.len() as usize)?;
+            file.read_exact(&mut slot).map(|()| slot)
+        };
+        match Image::open(Arc::new(attempt().map_err(cannot("read", &path))?)) {
             Ok(image) if (image.header.label, image.header.rank) == (label, rank) => Ok(image),
             Ok(_) => fail!(Checkpoint, "{} belongs to another checkpoint or rank", path.display()),
             Err(flaw) => fail!(Checkpoint, "{} {flaw}", path.display()),
@@ -415,18 +426,4 @@ fn ignoring<T: Default>(kind: io::ErrorKind, result: io::Result<T>) -> io::Resul
 
 fn cannot(verb: &str, path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Final(ErrorKind::Io, format!("cannot {verb} {}: {cause}", path.display()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_file_is_read_into_the_memory_that_is_given() {
-        let disk = Disk(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored/version-1").into());
-        let label = disk.latest(disk.runs().unwrap()[0]).unwrap().unwrap();
-        let buffer = vec![1; 4096];
-        let address = buffer.as_ptr();
-        assert_eq!(disk.read(label, 2, buffer).unwrap().bytes.as_ptr(), address);
-    }
 }

@@ -1,7 +1,6 @@
 //! Why a pass or the whole loop failed.
 
-use serde::{Deserialize, Serialize};
-use shoal::{Failure, FailureKind};
+use shoal::Failure;
 
 /// The result of any call.
 pub type Result<T = ()> = std::result::Result<T, Error>;
@@ -18,7 +17,7 @@ pub enum Error {
 }
 
 /// The classes of [`Error::Final`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// The program has broken a rule of the loop.
     Misuse,
@@ -37,15 +36,10 @@ macro_rules! fail {
 }
 pub(crate) use fail;
 
-/// Whether a process or a link has failed, and not the program. The loop recovers from these alone.
-pub fn is_fault(failure: &Failure) -> bool {
-    use FailureKind::*;
-    matches!(failure.kind, ProcessFailed | Revoked | Damaged | NoQuorum | NoMajority | Evicted)
-}
-
-impl Error {
-    pub(crate) fn is_fault(&self) -> bool {
-        matches!(self, Self::Call(shoal::Error::Failure(failure)) if is_fault(failure))
+/// Only the keeper's memory gives such an error with no word of what was tried.
+impl From<std::io::Error> for Error {
+    fn from(cause: std::io::Error) -> Self {
+        Self::Final(ErrorKind::Checkpoint, format!("cannot keep a checkpoint in memory: {cause}"))
     }
 }
 

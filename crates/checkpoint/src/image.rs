@@ -16,7 +16,8 @@ use std::sync::Arc;
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use shoal::Rank;
-use shoal_os::Region;
+use shoal_os::slot::Slot;
+use shoal_os::{Bytes, Region};
 
 use crate::limits::{COPY_BYTES, WRITE_BYTES};
 
@@ -61,40 +62,48 @@ impl Header {
     }
 }
 
-#[derive(Clone)]
-pub struct Image {
+/// A model has its images in slots. Its keeper reads copies.
+pub struct Image<B = Slot> {
     pub header: Header,
-    pub bytes: Arc<Vec<u8>>,
+    pub bytes: Arc<B>,
     data_offset: usize,
 }
 
+impl Clone for Image {
+    fn clone(&self) -> Self {
+        Self { header: self.header.clone(), bytes: self.bytes.clone(), ..*self }
+    }
+}
+
 impl Image {
-    /// Copies `regions`, which are the header's arrays, into `buffer`.
+    /// Copies `regions`, which are the header's arrays, into a slot of the size that `find_slot` is asked for.
     pub fn capture<'a>(
         header: Header,
         regions: impl Iterator<Item = &'a Region>,
-        mut buffer: Vec<u8>,
-    ) -> Self {
+        find_slot: impl FnOnce(usize) -> io::Result<Slot>,
+    ) -> io::Result<Self> {
         let front = header.encode();
         let data_bytes: usize = header.arrays.iter().map(|array| array.1).sum();
-        fit(&mut buffer, front.len() + data_bytes + size_of::<u64>());
-        buffer[..front.len()].copy_from_slice(&front);
+        let mut slot = find_slot(front.len() + data_bytes + size_of::<u64>())?;
+        slot[..front.len()].copy_from_slice(&front);
 
         let (mut digest, mut end) = (Digest::new(CRC), front.len());
         digest.update(&front);
         for region in regions {
-            for (index, part) in buffer[end..][..region.len()].chunks_mut(COPY_BYTES).enumerate() {
+            for (index, part) in slot[end..][..region.len()].chunks_mut(COPY_BYTES).enumerate() {
                 region.read(index * COPY_BYTES, part);
                 digest.update(part);
             }
             end += region.len();
         }
-        buffer[end..].copy_from_slice(&digest.finalize().to_le_bytes());
-        Self { header, bytes: buffer.into(), data_offset: front.len() }
+        slot[end..].copy_from_slice(&digest.finalize().to_le_bytes());
+        Ok(Self { header, bytes: slot.into(), data_offset: front.len() })
     }
+}
 
+impl<B: Bytes> Image<B> {
     /// Checks `bytes`. An error completes a sentence about them.
-    pub fn open(bytes: Arc<Vec<u8>>) -> Result<Self, String> {
+    pub fn open(bytes: Arc<B>) -> Result<Self, String> {
         const DAMAGED: &str = "is damaged or cut short";
         let (covered, sum) = bytes.split_last_chunk().ok_or(DAMAGED)?;
         let rest = covered.strip_prefix(MAGIC).ok_or("is not a checkpoint of Shoal's")?;
@@ -151,14 +160,6 @@ impl Image {
     }
 }
 
-/// Gives `buffer` a length, and any contents. Growing by `resize` would copy it, and might double it.
-pub fn fit(buffer: &mut Vec<u8>, bytes: usize) {
-    if buffer.capacity() < bytes {
-        *buffer = vec![0; bytes];
-    }
-    buffer.resize(bytes, 0);
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -167,12 +168,12 @@ mod tests {
     const VERSION_1: &[u8] = include_bytes!("../tests/version-1.checkpoint");
 
     fn refusal(bytes: &[u8]) -> String {
-        Image::open(bytes.to_vec().into()).err().expect("it is refused")
+        Image::open(Arc::new(bytes.to_vec())).err().expect("it is refused")
     }
 
     #[test]
     fn a_file_of_version_1_opens() {
-        let image = Image::open(VERSION_1.to_vec().into()).unwrap();
+        let image = Image::open(Arc::new(VERSION_1.to_vec())).unwrap();
         assert_eq!(image.header.label, Label { number: 300, run: 0x0123_4567_89ab_cdef, pass: 7, ranks: 12 });
         assert_eq!((image.header.rank, image.header.command.join(" ")), (5, "tidal --steps 600".into()));
         assert_eq!(image.array("step").unwrap(), 560u64.to_le_bytes());
@@ -182,10 +183,10 @@ mod tests {
 
     #[test]
     fn an_image_is_written_under_another_label_unless_it_has_changed() {
-        let mut image = Image::open(VERSION_1.to_vec().into()).unwrap();
+        let mut image = Image::open(Arc::new(VERSION_1.to_vec())).unwrap();
         let (label, mut file) = (Label { pass: u64::MAX, ..image.header.label }, Vec::new());
         image.write_as(label, &mut file).unwrap();
-        let copy = Image::open(file.into()).unwrap();
+        let copy = Image::open(Arc::new(file)).unwrap();
         assert_eq!((copy.header.label, copy.array("level")), (label, image.array("level")));
 
         Arc::make_mut(&mut image.bytes)[image.data_offset] ^= 1;

@@ -4,8 +4,10 @@ use shoal::{Communicator, link};
 use shoal_keeper::Hooks;
 
 use crate::error::{Result, fail};
+use crate::rescue::{finish_saving, start_saving};
+use crate::run::finish_run;
 
-const HOOKS: Hooks = Hooks { start_saving: || {}, finish_saving: || {}, finish_run: || {} };
+const HOOKS: Hooks = Hooks { start_saving, finish_saving, finish_run };
 
 /// Makes this process the keeper of its own command, and returns in the model that it starts.
 ///

@@ -24,7 +24,7 @@
 //! # }
 //! ```
 //!
-//! Each run of the program's function is a *pass*. One rank's part of a checkpoint is an *image*. A rank's *partner* keeps
+//! Each start of the program on all ranks is a *pass*. One rank's part of a checkpoint is an *image*. A rank's *partner* keeps
 //! a copy of its image, and the rank is that partner's *ward*.
 
 mod arrays;
@@ -33,6 +33,7 @@ mod disk;
 mod error;
 mod image;
 mod keeping;
+mod ledger;
 mod limits;
 mod memory;
 mod partners;
@@ -41,15 +42,14 @@ mod rescue;
 mod resilient;
 mod run;
 mod saver;
-mod seeds;
 mod task;
 mod windows;
 
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
-pub use crate::error::{Error, ErrorKind, Result, is_fault};
+pub use crate::error::{Error, ErrorKind, Result};
 pub use crate::keeping::{enter_keeper, enter_keeper_late};
-pub use crate::resilient::{check_no_earlier_loop, run_resilient, run_resilient_with};
+pub use crate::resilient::{enter_loop, run_resilient};
 pub use crate::windows::{Moments, WindowUse};
 
 /// Prints a line in one write, so that ranks do not interleave.

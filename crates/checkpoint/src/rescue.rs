@@ -1,4 +1,4 @@
-//! Getting the confirmed checkpoint to disk when the job may be about to end.
+//! Getting the confirmed checkpoint to disk when the job may be about to end. The keepers do that, whether their models live or not.
 //!
 //! It takes no message, so it works without a quorum and through further faults. Each rank writes what it holds:
 //!
@@ -8,64 +8,112 @@
 //! A fault may leave some ranks knowing that a checkpoint is confirmed, and others only that their own copies of it are good.
 //! Those write both it and the one before, and vouch for the one before.
 
-use std::cell::OnceCell;
-use std::time::{Duration, Instant};
+use std::fs::File;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use shoal::Rank;
+use shoal_os::slot::{self, Tag};
 
-use crate::announce;
 use crate::error::Result;
 use crate::image::{Image, Label};
+use crate::ledger::{Desk, Ledger, Progress, Record};
 use crate::run::Run;
 use crate::task::Task;
+use crate::{announce, memory};
+
+/// The last attempt, and the images that it was for.
+static ATTEMPT: Mutex<Option<(Task, Vec<Tag>)>> = Mutex::new(None);
+
+/// Begins to write in the background, since a stalled disk must not keep the job from going on.
+pub fn start_saving() {
+    start(false).unwrap_or_else(|error| announce(format_args!("{error}")));
+}
+
+/// Returns once this keeper has done its part, or has waited for `SHOAL_DEADLINE`. Others may still be writing.
+pub fn finish_saving() {
+    let deadline = Instant::now() + Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
+    let await_attempt = || {
+        let attempt = ATTEMPT.lock().expect("nothing panics under it").clone();
+        if let Some((task, _)) = attempt {
+            task.wait_until(deadline);
+        }
+    };
+    await_attempt();
+    // The disk may have room by now, and a living model may have been in the way.
+    start(true).unwrap_or_else(|error| announce(format_args!("{error}")));
+    await_attempt();
+}
+
+fn start(repeats: bool) -> Result {
+    let mut attempt = ATTEMPT.lock().expect("nothing panics under it");
+    let Some(holdings) = Holdings::find()? else { return Ok(()) };
+    let tags = Vec::from_iter(holdings.slots.iter().map(|(tag, _)| *tag));
+    if attempt.as_ref().is_none_or(|(task, tried)| !task.is_busy() && (repeats || *tried != tags)) {
+        *attempt = Some((Task::spawn(move || holdings.write()), tags));
+    }
+    Ok(())
+}
 
 /// What one rank can put on disk.
-#[derive(Clone)]
-pub struct Holdings {
-    pub run: Run,
-    pub build: Option<u64>,
-    pub rank: Rank,
+struct Holdings {
+    run: Run,
+    build: Option<u64>,
     /// The number of the latest checkpoint that this rank knows to be confirmed.
-    pub confirmed: u64,
-    /// Those of that checkpoint, and of any that another rank may know to be confirmed.
-    pub images: Vec<Image>,
+    confirmed: u64,
+    /// The images of that checkpoint, and of any that another rank may know to be confirmed, in the order of writing.
+    slots: Vec<(Tag, File)>,
 }
 
 impl Holdings {
-    fn write(mut self) -> Result {
-        self.images.sort_by_key(|image| (image.number(), image.header.rank != self.rank));
-        // The folder is missing only if the disk was full or has been emptied. Writing says so, if it stays missing.
-        let _ = self.run.begin(self.build);
-        let results = self.images.iter().map(|image| {
-            // The holders of one image speak for all, since a full disk is full for every rank.
-            self.write_image(image).inspect_err(|error| {
-                if image.header.rank == 0 {
-                    announce(format_args!("checkpoint {} is in memory only: {error}", image.number()));
-                }
-            })
-        });
-        results.fold(Ok(()), Result::and)
+    /// `None` if the disk has all that this rank could give it, or if the job has none.
+    fn find() -> Result<Option<Self>> {
+        let Progress { rank, confirmed, checked, .. } = Record::read(Progress::NAME)?;
+        let (ledger, desk): (Ledger, Desk) = (Record::read(Ledger::NAME)?, Record::read(Desk::NAME)?);
+        let wanted = confirmed.max(ledger.saved.map_or(0, |saved| saved.number + 1))..=checked;
+        let mut slots = Vec::new();
+        for (_, file) in memory::slots()? {
+            slots.extend(
+                slot::peek(&file)?.filter(|(_, tag)| wanted.contains(&tag[0])).map(|it| (it.1, file)),
+            );
+        }
+        slots.sort_by_key(|&([number, owner], _)| (number, owner != rank as u64, owner));
+        let holdings = Self { run: desk.run(&ledger), build: ledger.build, confirmed, slots };
+        Ok((ledger.version > 0 && !holdings.slots.is_empty()).then_some(holdings))
     }
 
-    fn write_image(&self, image: &Image) -> Result {
-        let (disk, label) = (&self.run.disk, label_of_rescue(image.header.label));
-        for other in disk.labels(label.run)? {
-            if other.number == label.number && disk.has(other)? {
+    fn write(self) -> Result {
+        // The folder is missing only if the disk was full or has been emptied. Writing says so, if it stays missing.
+        let _ = self.run.begin(self.build);
+        for (tag, file) in &self.slots {
+            // The holders of rank 0's image speak for all, since a full disk is full for every rank.
+            if let (Err(error), [number, 0]) = (self.write_image(*tag, file), tag) {
+                announce(format_args!("checkpoint {number} is in memory only: {error}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn write_image(&self, tag: Tag, file: &File) -> Result {
+        let (disk, [number, owner]) = (&self.run.disk, tag);
+        for other in disk.labels(self.run.id)? {
+            if other.number == number && disk.has(other)? {
                 return Ok(());
             }
         }
-        if label.number == self.confirmed {
+        // A copy may not have come whole, and a living model may have gone on and used the slot again.
+        let Some(Ok(image)) = slot::read(file, tag)?.map(|bytes| Image::open(Arc::new(bytes))) else {
+            return Ok(());
+        };
+        let (label, owner) = (label_of_rescue(image.header.label), owner as Rank);
+        if number == self.confirmed {
             disk.vouch(label)?;
         }
-        if !disk.has_file(label, image.header.rank)? {
-            disk.write(label, image)?;
+        if !disk.has_file(label, owner)? {
+            disk.write(label, &image)?;
         }
-        if disk.confirm_if_vouched_and_whole(label, image.header.rank)? {
-            announce(format_args!(
-                "checkpoint {} is saved in {}",
-                label.number,
-                disk.folder(label).display()
-            ));
+        if disk.confirm_if_vouched_and_whole(label, owner)? {
+            announce(format_args!("checkpoint {number} is saved in {}", disk.folder(label).display()));
         }
         Ok(())
     }
@@ -74,37 +122,4 @@ impl Holdings {
 /// All ranks come to the same, and it differs from the label of an ordinary write, which may be under way or be removed.
 pub fn label_of_rescue(captured: Label) -> Label {
     Label { pass: !captured.pass, ..captured }
-}
-
-/// The writing of a rank's holdings, in the background. A stalled disk must not keep the job from going on.
-#[derive(Default)]
-pub struct Rescue {
-    holdings: Option<Holdings>,
-    patience: Duration,
-    task: OnceCell<Task>,
-}
-
-impl Rescue {
-    pub fn new(holdings: Holdings, patience: Duration) -> Self {
-        Self { holdings: Some(holdings), patience, task: OnceCell::new() }
-    }
-
-    /// Only the first call does anything.
-    pub fn start(&self) {
-        if let Some(holdings) = self.holdings.clone().filter(|it| !it.images.is_empty()) {
-            self.task.get_or_init(|| Task::spawn(move || holdings.write()));
-        }
-    }
-
-    pub fn has_started(&self) -> bool {
-        self.task.get().is_some()
-    }
-
-    /// Returns once this rank has done its part, or has waited for `SHOAL_DEADLINE`. Others may still be writing.
-    pub fn finish(&self) {
-        self.start();
-        if let Some(task) = self.task.get() {
-            task.wait_until(Instant::now() + self.patience);
-        }
-    }
 }

@@ -7,8 +7,9 @@ use shoal::init::settings::Resume;
 
 use crate::announce;
 use crate::disk::{Disk, Record};
-use crate::error::{Result, fail};
+use crate::error::{Error, Result, fail};
 use crate::image::Label;
+use crate::ledger::{self, Desk, Ledger, Progress};
 
 #[derive(Clone)]
 pub struct Run {
@@ -83,6 +84,25 @@ pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<(Option<Label>, Vec<
         }
     };
     Ok((origin, finished))
+}
+
+/// For a keeper whose model has succeeded. The last to come finishes the run.
+pub fn finish_run() {
+    let attempt = || -> Result {
+        let (desk, progress): (Desk, Progress) =
+            (ledger::Record::read(Desk::NAME)?, ledger::Record::read(Progress::NAME)?);
+        let run = desk.run(&ledger::Record::read(Ledger::NAME)?);
+        if desk.signed_in.is_some_and(|label| run.disk.sign_out(label, progress.rank)) {
+            run.finish()
+        } else {
+            Ok(())
+        }
+    };
+    attempt().unwrap_or_else(say_why_unfinished);
+}
+
+pub fn say_why_unfinished(error: Error) {
+    announce(format_args!("the job's checkpoints stay on disk, as those of an unfinished job: {error}"));
 }
 
 impl Run {
@@ -164,7 +184,7 @@ impl Run {
     }
 
     /// For a job whose ranks have all finalized. One that has saved nothing of its own leaves the checkpoint that it started from.
-    pub fn finish(&self) -> Result {
+    fn finish(&self) -> Result {
         self.remove_origin(Disk::finish_run).and(self.disk.finish_run(self.id))
     }
 }

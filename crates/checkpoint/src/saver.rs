@@ -6,51 +6,30 @@
 //!                   +-- a recovery goes back beyond it -------------------------------> abandoned
 //! ```
 
-use std::fs::File;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use shoal::init::settings::{Resume, Settings};
-use shoal::{Communicator, InPlace, Operation, Rank};
+use shoal::link::{self, shelf};
+use shoal::{Communicator, InPlace, Operation};
 
 use crate::disk::Disk;
-use crate::error::{Error, ErrorKind, Result, fail};
+use crate::error::{Result, fail};
 use crate::image::{Image, Label};
+use crate::ledger::{Desk, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
-use crate::rescue::{Holdings, Rescue, label_of_rescue};
-use crate::run::{Run, choose_origin};
+use crate::rescue::label_of_rescue;
+use crate::run::{Run, choose_origin, say_why_unfinished};
 use crate::task::Task;
 use crate::{announce, first_rank, program, share};
 
-/// What all ranks know of the disk. It changes only after a collective, and each pass begins with the newest that is left.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Ledger {
-    /// Counts the changes. It is 0 until the job has looked at the disk.
-    version: u64,
-    /// The [hash of the program](program::build), taken once since a script may be edited while it runs.
-    build: Option<u64>,
-    origin: Option<Label>,
-    /// That of the job that wrote the origin, if it is known.
-    origins_build: Option<u64>,
-    /// The runs that had finished when this one began.
-    finished: Vec<u64>,
-    saved: Option<Label>,
-    pending: Option<Label>,
-    /// A recovery has begun to abandon the checkpoints with higher numbers, so none of them may be chosen.
-    ceiling: Option<u64>,
-    /// A commit was due, and a busy disk or a fault has kept it from being written.
-    is_owed: bool,
-    /// The last write that has ended failed.
-    has_failed: bool,
-}
+/// The name under which a keeper has the [hold](Disk::hold) on the run, so that it lasts between passes.
+const HOLD: &str = "checkpoint-hold";
 
-/// This rank's work on the pending checkpoint.
+/// This process's work on the pending checkpoint.
 #[derive(Default)]
 struct Work {
-    /// This process was there when the write was decided, so no other can have written its rank's file.
-    is_own: bool,
     writing: Option<Task>,
     /// Rank 0's.
     counting: Option<Task>,
@@ -68,45 +47,67 @@ pub enum Demand {
 
 pub struct Saver {
     pub disk: Disk,
-    job: u64,
     resume: Resume,
     interval: Duration,
-    patience: Duration,
+    /// It is `None` in each new pass, whose first commit is therefore due.
     last_start: Option<Instant>,
-    ledger: Ledger,
+    ledger: Record<Ledger>,
+    desk: Record<Desk>,
     work: Work,
-    /// A fault has come since the pending write began.
+    /// The pending write is of an earlier pass.
     was_interrupted: bool,
     tidying: Option<Task>,
-    /// The [hold](Disk::hold) on the run. The last rank has one too, for while rank 0 is being replaced.
-    hold: Arc<OnceLock<Option<File>>>,
+    /// Rank 0 takes the hold. So does the last rank, for while rank 0 is being replaced.
+    holding: Arc<Once>,
 }
 
 impl Saver {
-    pub fn new(settings: &Settings, job: u64) -> Option<Self> {
-        Some(Self {
-            disk: Disk(settings.checkpoint_directory.clone()?),
-            job,
+    pub fn new(settings: &Settings, job: u64) -> Result<Option<Self>> {
+        let Some(directory) = settings.checkpoint_directory.clone() else { return Ok(None) };
+        let mut desk = Record::<Desk>::open(Desk::NAME)?;
+        desk.change(|desk| {
+            *desk = Desk {
+                directory: directory.into(),
+                job,
+                patience: settings.deadline,
+                signed_in: None,
+                ..*desk
+            };
+        })?;
+        Ok(Some(Self {
+            disk: desk.disk(),
             resume: settings.resume,
             interval: settings.checkpoint_interval,
-            patience: settings.deadline,
             last_start: None,
-            ledger: Ledger::default(),
+            ledger: Record::open(Ledger::NAME)?,
+            desk,
             work: Work::default(),
-            was_interrupted: false,
+            was_interrupted: true,
             tidying: None,
-            hold: Arc::default(),
-        })
+            holding: Arc::new(Once::new()),
+        }))
     }
 
     fn run(&self) -> Run {
-        let Ledger { origin, finished, .. } = self.ledger.clone();
-        Run { disk: self.disk.clone(), id: self.job, origin, finished }
+        self.desk.run(&self.ledger)
+    }
+
+    /// All ranks make the same changes, in the same order.
+    fn change<T>(&mut self, edit: impl FnOnce(&mut Ledger) -> T) -> Result<T> {
+        Ok(self.ledger.change(|ledger| {
+            ledger.version += 1;
+            edit(ledger)
+        })?)
     }
 
     /// The number of the oldest checkpoint on disk to which the job could go back.
     pub fn oldest(&self) -> Option<u64> {
         self.ledger.saved.or(self.ledger.pending).map(|label| label.number)
+    }
+
+    /// Whether checkpoint `number`, or a later one, is on disk.
+    pub fn has(&self, number: u64) -> bool {
+        self.ledger.saved.map_or(0, |saved| saved.number) >= number
     }
 
     /// Gives all ranks the same ledger, and returns the number of the saved checkpoint, or 0. All ranks call it.
@@ -115,17 +116,21 @@ impl Saver {
     pub fn meet(&mut self, comm: &Communicator, any_founder: bool) -> Result<u64> {
         let newest = comm.allreduce_one(self.ledger.version, Operation::Max)?;
         let teller = first_rank(comm, self.ledger.version == newest)?.expect("some rank has the newest");
-        let own =
-            if newest == 0 && comm.rank() == teller { self.open(any_founder)? } else { self.ledger.clone() };
+        let own = if newest == 0 && comm.rank() == teller {
+            self.open(any_founder)?
+        } else {
+            Ledger::clone(&self.ledger)
+        };
         let ledger = share(comm, &own, teller)?;
         // Once there is work to lose, a disk that has gone away must not end the job.
-        if newest == 0 && any_founder && ledger.saved.is_none() && !self.disk.run_folder(self.job).is_dir() {
+        if newest == 0
+            && any_founder
+            && ledger.saved.is_none()
+            && !self.disk.run_folder(self.desk.job).is_dir()
+        {
             fail!(Io, "SHOAL_CHECKPOINT_DIR is {}, which not all nodes share", self.disk.0.display());
         }
-        if ledger.pending != self.ledger.pending {
-            self.work = Work::default();
-        }
-        (self.ledger, self.was_interrupted) = (ledger, true);
+        self.ledger.change(|own| *own = ledger)?;
         Ok(self.ledger.saved.map_or(0, |label| label.number))
     }
 
@@ -145,9 +150,9 @@ impl Saver {
         } else {
             announce(format_args!("every rank that had a checkpoint in memory has been lost"));
             (
-                self.disk.record(self.job)?.and_then(|record| record.origin),
+                self.disk.record(self.desk.job)?.and_then(|record| record.origin),
                 Vec::new(),
-                self.disk.latest(self.job)?,
+                self.disk.latest(self.desk.job)?,
             )
         };
         let record = origin.map_or(Ok(None), |origin| self.disk.record(origin.run))?;
@@ -179,11 +184,13 @@ impl Saver {
     pub fn go_back(&mut self, comm: &Communicator, lost: Option<Label>) -> Result<Option<Label>> {
         let (choice, later) =
             if comm.rank() == 0 { self.run().choose(self.ledger.ceiling)? } else { (None, Vec::new()) };
-        self.ledger.saved = share(comm, &choice, 0)?;
-        self.ledger.version += 1;
-        if self.ledger.pending == self.ledger.saved {
-            (self.ledger.pending, self.ledger.has_failed, self.work) = (None, false, Work::default());
-        }
+        let saved = share(comm, &choice, 0)?;
+        self.change(|ledger| {
+            ledger.saved = saved;
+            if ledger.pending == saved {
+                (ledger.pending, ledger.has_failed) = (None, false);
+            }
+        })?;
         if let Some(saved) = self.ledger.saved {
             self.abandon_beyond(comm, saved.number, |disk| {
                 // A rank that was cut off may yet begin to rescue it. A disk that refuses this will refuse that too.
@@ -205,8 +212,7 @@ impl Saver {
         number: u64,
         abandon: impl FnOnce(&Disk) -> Result,
     ) -> Result {
-        self.ledger.ceiling = Some(number);
-        self.ledger.version += 1;
+        self.change(|ledger| ledger.ceiling = Some(number))?;
         comm.barrier()?;
         if comm.rank() == 0 {
             abandon(&self.disk)?;
@@ -219,9 +225,11 @@ impl Saver {
     pub fn begin_pass(&mut self, comm: &Communicator, number: u64) -> Result {
         match self.ledger.pending {
             Some(label) if label.number > number => {
-                if first_rank(comm, self.work.is_own && self.work.writing.is_none())?.is_none() {
-                    let has_failed = self.work.writing.as_ref().and_then(Task::error).is_some();
-                    let lacks_a_file = first_rank(comm, has_failed)?.is_some();
+                // The models of that pass are dead on all the ranks that have stayed, so a file that one has not written never comes.
+                let has_stayed = self.desk.decided == Some(label);
+                if first_rank(comm, has_stayed && self.desk.begun != Some(label))?.is_none() {
+                    let is_missing = has_stayed && self.disk.has_file(label, comm.rank()).ok() != Some(true);
+                    let lacks_a_file = first_rank(comm, is_missing)?.is_some();
                     self.abandon_beyond(comm, number, |disk| {
                         disk.abandon(label).or_else(|error| if lacks_a_file { Ok(()) } else { Err(error) })
                     })?;
@@ -230,15 +238,12 @@ impl Saver {
                     let disk = self.disk.clone();
                     self.queue_tidying(move || disk.abandon(label));
                 }
-                self.ledger.version += 1;
-                (self.ledger.pending, self.last_start, self.work.hope) = (None, None, None);
+                self.change(|ledger| ledger.pending = None)?;
             }
-            Some(label) if comm.rank() == 0 && self.work.counting.is_none() => self.start_count(label),
+            Some(label) if comm.rank() == 0 => self.start_count(label),
             _ => {}
         }
-        if self.ledger.ceiling.take().is_some() {
-            self.ledger.version += 1;
-        }
+        self.change(|ledger| ledger.ceiling = None)?;
         self.start_tidying(comm, None);
         Ok(())
     }
@@ -246,30 +251,34 @@ impl Saver {
     /// Decides whether the commit that will have `label` goes to disk. All ranks call it, with the commit before confirmed.
     pub fn plan(&mut self, comm: &Communicator, label: Label) -> Result {
         let is_due = self.last_start.is_none_or(|start| start.elapsed() >= self.interval);
-        self.ledger.is_owed |= self.review(comm, is_due)?.any_flag;
-        self.take_on_if_owed(label);
-        Ok(())
+        if self.review(comm, is_due || link::is_asked_to_end())?.any_flag {
+            self.change(|ledger| ledger.is_owed = true)?;
+        }
+        self.take_on_if_owed(label).map(drop)
     }
 
-    fn take_on_if_owed(&mut self, label: Label) -> bool {
+    fn take_on_if_owed(&mut self, label: Label) -> Result<bool> {
         let takes_on = self.ledger.is_owed && self.ledger.pending.is_none();
         if takes_on {
-            (self.ledger.pending, self.ledger.is_owed) = (Some(label), false);
+            self.change(|ledger| (ledger.pending, ledger.is_owed) = (Some(label), false))?;
+            self.desk.change(|desk| desk.decided = Some(label))?;
             (self.work, self.was_interrupted, self.last_start) =
-                (Work { is_own: true, ..Work::default() }, false, Some(Instant::now()));
+                (Work::default(), false, Some(Instant::now()));
         }
-        takes_on
+        Ok(takes_on)
     }
 
     /// Starts to write `image`, if `label` is pending. A collective since that was decided must have shown that all know of it.
-    pub fn write_if_pending(&mut self, label: Label, image: &Image) {
+    pub fn write_if_pending(&mut self, label: Label, image: &Image) -> Result {
         if self.ledger.pending == Some(label) {
+            self.desk.change(|desk| desk.begun = Some(label))?;
             let (disk, copy) = (self.disk.clone(), image.clone());
             self.work.writing = Some(Task::spawn(move || disk.write(label, &copy)));
             if image.header.rank == 0 {
                 self.start_count(label);
             }
         }
+        Ok(())
     }
 
     fn start_count(&mut self, label: Label) {
@@ -306,19 +315,22 @@ impl Saver {
         let [is_writing, is_counting, is_tidying, is_counted, any_flag, any_error] = facts.map(|it| it > 0);
         let [.., ranks_from_first_error] = facts;
 
-        self.ledger.version += 1;
         if !is_writing {
             self.work.hope = None;
         }
-        let Some(label) = self.ledger.pending.take_if(|_| !is_writing && !is_counting) else {
+        let Some(label) = self.ledger.pending.filter(|_| !is_writing && !is_counting) else {
             return Ok(Review { is_idle: !(is_writing || is_counting || is_tidying), any_flag });
         };
-        if is_counted {
-            (self.ledger.saved, self.ledger.has_failed) = (Some(label), false);
-        } else if self.was_interrupted && !any_error {
-            self.ledger.is_owed = true;
-        } else {
-            self.ledger.has_failed = true;
+        let has_failed = !is_counted && (any_error || !self.was_interrupted);
+        self.change(|ledger| {
+            ledger.pending = None;
+            match (is_counted, has_failed) {
+                (true, _) => (ledger.saved, ledger.has_failed) = (Some(label), false),
+                (_, true) => ledger.has_failed = true,
+                _ => ledger.is_owed = true,
+            }
+        })?;
+        if has_failed {
             let reason = match any_error {
                 true => error.filter(|_| ranks_from_first_error == ranks_from_here),
                 false => self.work.counting.as_ref().and_then(Task::error),
@@ -329,7 +341,8 @@ impl Saver {
         }
         self.start_tidying(comm, (!is_counted).then_some(label));
         // Only the job's first ranks are known to share the disk, and a new rank 0 may tidy another.
-        if !is_counted && first_rank(comm, !comm.is_replacement())? == Some(comm.rank()) && comm.rank() > 0 {
+        if !is_counted && first_rank(comm, !link::has_spare_keeper())? == Some(comm.rank()) && comm.rank() > 0
+        {
             let disk = self.disk.clone();
             self.queue_tidying(move || disk.remove_unconfirmed(label));
         }
@@ -338,11 +351,15 @@ impl Saver {
 
     /// Has rank 0 remove what is not needed, and make the run's folder again if the disk has come back empty.
     fn start_tidying(&mut self, comm: &Communicator, failed: Option<Label>) {
-        let (run, ledger, hold) = (self.run(), self.ledger.clone(), self.hold.clone());
+        let (run, Ledger { build, saved, .. }, holding) =
+            (self.run(), Ledger::clone(&self.ledger), self.holding.clone());
+        let hold = move |run: &Run| {
+            holding.call_once(|| drop(run.disk.hold(run.id).map(|file| shelf::put(HOLD, &file))))
+        };
         if comm.rank() > 0 {
-            if comm.rank() == comm.size() - 1 && hold.get().is_none() {
+            if comm.rank() == comm.size() - 1 && !self.holding.is_completed() {
                 self.queue_tidying(move || {
-                    hold.get_or_init(|| run.disk.hold(run.id));
+                    hold(&run);
                     Ok(())
                 });
             }
@@ -350,9 +367,9 @@ impl Saver {
         }
         let tidy = move || {
             failed.map_or(Ok(()), |label| run.disk.remove(label))?;
-            run.begin(ledger.build)?;
-            hold.get_or_init(|| run.disk.hold(run.id));
-            run.tidy(ledger.saved)
+            run.begin(build)?;
+            hold(&run);
+            run.tidy(saved)
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }
@@ -379,20 +396,20 @@ impl Saver {
             for task in [self.work.writing.as_ref(), counting, self.tidying.as_ref()].into_iter().flatten() {
                 task.wait_until(end_of_turn);
             }
-            match (self.review(comm, since.elapsed() >= self.patience && comm.has_timeouts())?, latest) {
+            match (self.review(comm, since.elapsed() >= self.desk.patience && comm.has_timeouts())?, latest) {
                 (Review { is_idle: false, any_flag: false }, _) => {}
                 (Review { is_idle: false, .. }, _) => {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
                 }
                 (_, Some((label, image))) => {
-                    if let Some(number) = wanted.take() {
-                        self.ledger.is_owed |= self.ledger.saved.is_none_or(|saved| saved.number < number);
+                    if wanted.take().is_some_and(|number| !self.has(number)) {
+                        self.change(|ledger| ledger.is_owed = true)?;
                     }
-                    if !self.take_on_if_owed(label) {
+                    if !self.take_on_if_owed(label)? {
                         return Ok(());
                     }
                     comm.barrier()?;
-                    self.write_if_pending(label, image);
+                    self.write_if_pending(label, image)?;
                 }
                 _ => return Ok(()),
             }
@@ -408,48 +425,18 @@ impl Saver {
         Ok(())
     }
 
-    /// What this rank could write of `images`, should the job be about to end.
-    pub fn rescue(&self, rank: Rank, confirmed: u64, mut images: Vec<Image>) -> Rescue {
-        images.retain(|image| self.ledger.saved.is_none_or(|saved| saved.number < image.number()));
-        let holdings = Holdings { run: self.run(), build: self.ledger.build, rank, confirmed, images };
-        Rescue::new(holdings, self.patience)
-    }
-
-    /// Makes the next commit due. Its tidying removes what a rescue has written.
-    pub fn note_rescue(&mut self) {
-        self.last_start = None;
-    }
-
     /// For the pass of `label`, which has succeeded here. Its last commit goes to disk, since the program may have stopped short.
-    ///
-    /// Returns what this rank must do if the loop ends with it, and finalizing then succeeds. The last rank to do that finishes
-    /// the run. All ranks call it.
-    pub fn end_pass(
-        &mut self,
-        comm: &Communicator,
-        label: Label,
-        image: Option<&Image>,
-    ) -> Result<impl FnOnce() + Send + use<>> {
+    /// The job may yet fail, so the keepers [finish the run](crate::run::finish_run) as their models exit. All ranks call it.
+    pub fn end_pass(&mut self, comm: &Communicator, label: Label, image: Option<&Image>) -> Result {
         self.start_tidying(comm, None);
         self.settle(comm, image.map(|image| (label, image)), Demand::Latest)?;
-        let (run, rank) = (self.run(), comm.rank());
-        let error = run.disk.sign_in(label, rank).err();
-        let first_absent = first_rank(comm, error.is_some())?;
-        Ok(move || {
-            let error = match first_absent {
-                Some(absent) => error.filter(|_| absent == rank),
-                None if !shoal::progress::ending::await_output() => {
-                    let reason = "it was asked to end, or its output may be lost";
-                    (rank == 0).then(|| Error::Final(ErrorKind::Io, reason.into()))
-                }
-                None => run.disk.sign_out(label, rank).then(|| run.finish().err()).flatten(),
-            };
-            if let Some(error) = error {
-                announce(format_args!(
-                    "the job's checkpoints stay on disk, as those of an unfinished job: {error}"
-                ));
-            }
-        })
+        let error = self.disk.sign_in(label, comm.rank()).err();
+        match (first_rank(comm, error.is_some())?, error) {
+            (None, _) => self.desk.change(|desk| desk.signed_in = Some(label))?,
+            (Some(first), Some(error)) if first == comm.rank() => say_why_unfinished(error),
+            _ => {}
+        }
+        Ok(shelf::remove(HOLD)?)
     }
 }
 

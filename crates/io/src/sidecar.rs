@@ -85,6 +85,11 @@ impl Sidecar {
         Self { folder, folder_identity, name: format!(".shoal-{token:016x}"), is_made: false.into() }
     }
 
+    /// Where it is, unless its folder has been moved.
+    pub fn path(&self) -> PathBuf {
+        self.folder.join(&self.name)
+    }
+
     /// Keeping the folder open would take another descriptor for each file, and most files never need a sidecar.
     fn open_folder(&self, disk: &Disk) -> io::Result<fs::File> {
         let open = |path: &Path| {
@@ -133,7 +138,7 @@ impl Sidecar {
                     if abandoned_since.get_or_insert_with(Instant::now).elapsed()
                         > ABANDONED_LOCK_TIMEOUT =>
                 {
-                    fail!(Io, "a rank has abandoned the lock in {}", self.folder.join(&self.name).display());
+                    fail!(Io, "a rank has abandoned the lock in {}", self.path().display());
                 }
                 Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(pause),
                 Err(TryLockError::Error(cause)) => return Err(self.error(&cause)),
@@ -170,12 +175,12 @@ impl Sidecar {
 
     /// For a close that has failed. A rank that has yet to enter it would make a new one, and start the pointer again.
     pub fn remove_after_finalizing(&self) {
-        let path = self.folder.join(&self.name);
+        let path = self.path();
         shoal::raw::after_finalizing(Box::new(move || drop(fs::remove_file(path))));
     }
 
     fn error(&self, cause: &io::Error) -> Error {
-        let path = self.folder.join(&self.name);
+        let path = self.path();
         Error::of_system(cause, "keep the shared file pointer or the lock of atomic mode in", &path)
     }
 }

@@ -11,5 +11,5 @@ pub fn restarts() -> Option<u32> {
 
 /// All keepers call it before they start the model, once every model of the pass before that they can reach is dead.
 pub fn before_pass(_comm: &Communicator, _pass: u64) -> Result {
-    Ok(())
+    Ok(shoal::link::scratch::remove_all()?)
 }

@@ -116,6 +116,7 @@ impl<'job> Keeper<'job> {
             pass,
             was_on_purpose: cause.as_ref().is_some_and(|it| it.kind == Kind::Purpose),
             cause: cause.map(|it| it.text),
+            has_spare_keeper: comm.is_replacement(),
             is_restartable: self.history.has_entered_loop || restarts().is_some(),
             has_restarts: restarts().is_some(),
             site: comm.site(),

@@ -3,6 +3,7 @@
 import ctypes
 import dis
 import sys
+import traceback
 from array import ArrayType
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -20,6 +21,7 @@ _owners: dict[str, Any] = {}
 # The type of each name's elements, and whether they lie in Fortran's order. A checkpoint has only their bytes.
 _types: dict[str, Any] = {}
 _orders: dict[str, bool] = {}
+_FAULTS = (MPI.ERR_PROC_FAILED, MPI.ERR_REVOKED)
 
 
 def _check(code: int) -> None:
@@ -32,29 +34,25 @@ _check(_library.MPIX_Enter_keeper())
 
 
 def run_resilient(model: Callable[[], T]) -> T:
-    """Calls `model` until it has returned on every rank, and gives its result.
+    """Calls `model`, and gives its result once it has returned on every rank. After a fault the whole script starts again.
 
-    A fault raises MPI.Exception in it, which it should let pass. Any other exception ends the loop on every rank.
+    A fault may raise MPI.Exception in it first, which it should let pass. Any other exception ends the job.
     """
     results: list[T] = []
-    errors: list[BaseException] = []
 
     def run_pass(_context: int | None) -> int:
-        errors.clear()
         try:
-            results[:] = [model()]
+            results.append(model())
         except BaseException as error:
-            errors.append(error)
-        _owners.clear()
-        _types.clear()
-        _orders.clear()
-        return MPI.ERR_OTHER if errors else MPI.SUCCESS
+            if not (isinstance(error, MPI.Exception) and error.error_class in _FAULTS):
+                traceback.print_exc()
+                sys.stdout.flush()
+                sys.stderr.flush()
+            return MPI.ERR_OTHER
+        return MPI.SUCCESS
 
-    function = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass)
-    # A function that is its own context is never left by a jump.
-    code = _library.MPIX_Run_resilient(function, function)
-    if code != MPI.SUCCESS:
-        raise MPI.Exception(code) from next(iter(errors), None)
+    _check(_library.MPIX_Run_resilient(ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass), None))
+    _owners.clear()
     return results[0]
 
 

@@ -5,6 +5,7 @@ use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use shoal::link;
 use shoal::raw::{Missed, Purpose};
 
 use shoal_os::descriptor::LOST;
@@ -15,7 +16,6 @@ use crate::comm;
 use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
-use crate::ft::resilient;
 use crate::rma::young_windows;
 
 static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
@@ -38,12 +38,6 @@ pub struct Entry {
 impl Entry {
     pub const PLAIN: Self =
         Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
-
-    #[inline(always)]
-    fn waits_for_others(&self) -> bool {
-        self.collective
-            || matches!(self.name, "MPI_Recv" | "MPI_Irecv" | "MPI_Sendrecv" | "MPI_Sendrecv_replace")
-    }
 
     /// Whether it may show how far another rank has got, other than as a receive or a blocking collective of its whole communicator.
     #[inline(always)]
@@ -113,10 +107,7 @@ fn admit(entry: &Entry, owner: Owner) -> Result {
     } else if entry.as_missed().is_some() {
         young_windows::note_collective(owner);
     }
-    match owner {
-        Owner::Comm(comm) if entry.waits_for_others() => resilient::check_can_leave(comm),
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 /// Runs `work`, during which another thread may free its communicator. That one's handler still hears of an error.
@@ -186,10 +177,11 @@ fn raise(
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
-    if let Some(landing) = resilient::give_up_pass(&error, listener.is_unasked()) {
-        drop((error, listener, uncancellable));
-        // SAFETY: the landing is this thread's, and the call's work has returned, so it holds no lock.
-        unsafe { landing.jump() };
+    if let Some(failure) = error.failure() {
+        link::doom(failure);
+        if listener.is_unasked() {
+            link::stop_if_doomed();
+        }
     }
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);

@@ -1,7 +1,5 @@
 //! Why a call failed.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 use shoal_wire::Envelope;
 
 use crate::Failure;
@@ -32,29 +30,9 @@ impl Error {
     }
 }
 
-/// The first failure of each kind that any call of the typed API has returned, since the resilient loop last cleared them.
-pub fn returned_failures() -> MutexGuard<'static, Vec<Failure>> {
-    static RETURNED: Mutex<Vec<Failure>> = Mutex::new(Vec::new());
-    RETURNED.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-type Reaction = Box<dyn Fn(&Failure) + Send>;
-
-/// What the resilient loop does about each such failure while a pass runs.
-pub(crate) fn reaction() -> MutexGuard<'static, Option<Reaction>> {
-    static REACTION: Mutex<Option<Reaction>> = Mutex::new(None);
-    REACTION.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
-        if let Some(react) = &*reaction() {
-            react(&failure);
-        }
-        let mut returned = returned_failures();
-        if returned.iter().all(|earlier| earlier.kind != failure.kind) {
-            returned.push(failure.clone());
-        }
+        crate::link::doom(&failure);
         Self::Failure(failure)
     }
 }

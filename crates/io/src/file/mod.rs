@@ -2,9 +2,10 @@
 
 mod opening;
 mod pointers;
-mod rollback;
 mod transfers;
 
+use std::io;
+use std::path::Path;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
@@ -64,7 +65,15 @@ impl File {
             }
             if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
-        saved.and(removed)
+        saved.and(removed).and_then(|()| self.for_scratch_files(shoal::link::scratch::forget))
+    }
+
+    /// Does something with each path that closing removes, and that this rank's keeper is to remove after a fault.
+    fn for_scratch_files(&self, act: fn(&Path) -> io::Result<()>) -> Result {
+        // A sidecar that stays behind harms no data, so two ranks are enough.
+        let sidecar = [0, self.comm.size() - 1].contains(&self.comm.rank()).then(|| self.sidecar.path());
+        let mut paths = self.mode.delete_on_close.then_some(&self.disk.path).into_iter().chain(&sidecar);
+        paths.try_for_each(|path| act(path).map_err(|cause| Error::of_system(&cause, "keep track of", path)))
     }
 
     /// Collective. What any rank has written survives a loss of power once this has succeeded.

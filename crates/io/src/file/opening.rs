@@ -55,7 +55,8 @@ impl File {
         let state = State { view: Arc::default(), pointer: OwnPointer::new(start), tuning, is_atomic: false };
         let (state, shared) = (Mutex::new(state), Mutex::new(Ok(SharedPointer::new(start))));
         let (last_fault, independent, collective) = Default::default();
-        Ok(Self { comm, disk, mode, sidecar, state, shared, last_fault, independent, collective })
+        let file = Self { comm, disk, mode, sidecar, state, shared, last_fault, independent, collective };
+        file.for_scratch_files(shoal::link::scratch::note).map(|()| file)
     }
 }
 

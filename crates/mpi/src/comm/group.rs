@@ -42,21 +42,6 @@ fn add(processes: impl Iterator<Item = Process>) -> Result<Group> {
     share(&Arc::new(init::get()?.group(processes)))
 }
 
-/// Between two passes of the resilient loop: in every group, each process of the `old` world gives way to that of its rank in the `new`.
-pub fn put_spares_in(old: &raw::Group, new: &raw::Group) -> Result {
-    let successor = |process| old.rank_of(process).map_or(process, |rank| new.process(rank));
-    for handle in GROUPS.handles_but(&[]) {
-        let group = get(handle)?.clone();
-        let members = (0..group.size()).map(|rank| group.process(rank));
-        if members.clone().any(|process| successor(process) != process) {
-            let renewed = Arc::new(init::get()?.group(members.map(successor)));
-            // SAFETY: no other thread may be in a call between passes.
-            unsafe { GROUPS.change(handle, |place| *place = renewed)? };
-        }
-    }
-    Ok(())
-}
-
 pub fn compare((a, a_ranks): (&raw::Group, Range<Rank>), (b, b_ranks): (&raw::Group, Range<Rank>)) -> c_int {
     let in_b = a_ranks.clone().map(|rank| b.rank_of(a.process(rank)));
     if in_b.clone().eq(b_ranks.clone().map(Some)) {

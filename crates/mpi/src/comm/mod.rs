@@ -69,23 +69,6 @@ fn predefined(handle: Comm) -> Option<&'static Arc<Communicator>> {
     unsafe { PREDEFINED[usize::from(handle == COMM_SELF)].load(Ordering::Acquire).as_ref() }
 }
 
-/// Gives a pass of the resilient loop its `MPI_COMM_WORLD`, or else puts the first back. What the pass before has made must have been freed.
-///
-/// Each has the error handler that the program had set before the loop, so that survivors and spares start alike.
-pub fn replace_world(raw: Option<raw::Comm>) {
-    /// The world that `MPI_Init` made, which is never freed.
-    static FIRST: OnceLock<&Arc<Communicator>> = OnceLock::new();
-    let first = *FIRST.get_or_init(|| predefined(COMM_WORLD).expect("MPI is initialised"));
-    let old = match raw {
-        Some(raw) => define(COMM_WORLD, first.child(raw.into())),
-        None => PREDEFINED[0].swap(std::ptr::from_ref(first).cast_mut(), Ordering::AcqRel),
-    };
-    if !std::ptr::eq(old, first) {
-        // SAFETY: `define` made the box. Its requests are gone, and no other thread may be in a call between passes.
-        drop(unsafe { Box::from_raw(old) });
-    }
-}
-
 #[inline(always)]
 pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     let found = get_even_unfinished(comm)?;

@@ -66,6 +66,7 @@ pub fn status_for(error: &Error) -> c_int {
 
 /// Ends every process of the job with one report, unless the job has left this one out.
 pub fn end(error: &Error, status: c_int) -> ! {
+    shoal::link::stop_if_doomed();
     exit::abandon_heap();
     exit::abandon_own_output();
     let (Ok(job), Ok(world)) = (init::get(), comm::get(COMM_WORLD)) else {

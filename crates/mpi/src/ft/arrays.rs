@@ -42,7 +42,7 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
             checkpoints.check_move(&name, &region)?;
         } else {
             checkpoints.restore_region(&name, element, &region)?;
-            let windows = rma::rollback::note_restore(&region)?;
+            let windows = rma::restores::note_restore(&region)?;
             checkpoints.window_use.restored |= windows;
             if windows != 0 && checkpoints.has_sent() {
                 checkpoints.window_use.restored_after_sending |= windows;

@@ -1,7 +1,6 @@
 //! Going on after a failure: ULFM's calls, and a rebuild with spares.
 
 pub(crate) mod arrays;
-mod baseline;
 pub(crate) mod keeping;
 pub(crate) mod resilient;
 

@@ -1,41 +1,28 @@
-//! The resilient loop of [`shoal_checkpoint`], for programs that check no error codes.
+//! The resilient loop of [`shoal_checkpoint`], for C, Fortran and Python.
 //!
-//! When a call in a pass meets a fault, everything that the pass had under way is ended. If the error would have been
-//! fatal, the call then jumps out of the pass instead of returning. Otherwise the program gets the error, and leaves by itself.
+//! The program's function is called once. A call that meets a fault tells the keeper, which starts the program again.
 
-use std::cell::Cell;
-use std::ffi::c_int;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex, Once};
 
-use shoal::{Communicator, Failure};
+use shoal::{Communicator, link};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
-use shoal_os::jump::{Landing, with_landing};
-use shoal_os::process::spawn_library_thread;
 use shoal_os::unwinding::{Escape, contain};
 
 use super::arrays::Protected;
-use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::{abort, init};
-use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
-use crate::limits::ENDING_STACK_BYTES;
 use crate::p2p::matched::MESSAGES;
-use crate::{comm, request, rma};
+use crate::{io, request, rma};
 
-/// What any thread may need of the pass that is running.
 struct Pass {
+    checkpoints: Checkpoints<'static>,
     arrays: Protected,
-    /// The first that a call has met. The pass has then failed, whatever it returns.
-    fault: Option<Failure>,
-    older: Arc<Baseline>,
-    /// A jump would wreck an interpreter. Python's module says so by giving its function as the context too.
-    may_jump: bool,
 }
 
-/// No vote can follow, and the other ranks would take the end of this process alone for a fault. So the job ends.
+/// The other ranks would wait for this one in the loop. So the job ends.
 impl Escape for Pass {
     fn on_unwinding() {
         let text = "a pass of the resilient loop was left by an exception or by the end of its thread; it must return";
@@ -43,15 +30,9 @@ impl Escape for Pass {
     }
 }
 
+/// A call that works on it takes it out, so that a function of the program's which that calls cannot come here too.
 static PASS: Mutex<Option<Pass>> = Mutex::new(None);
-
-/// Whether the loop is running in a job that can replace a rank.
-static MAY_RECOVER: AtomicBool = AtomicBool::new(false);
-
-thread_local! {
-    /// Set on the loop's thread, while it is in the program's function.
-    static OWN_PASS: Cell<Option<(Landing, *mut Checkpoints<'static>)>> = const { Cell::new(None) };
-}
+static IS_IN_PASS: AtomicBool = AtomicBool::new(false);
 
 impl From<shoal_checkpoint::Error> for Error {
     fn from(error: shoal_checkpoint::Error) -> Self {
@@ -64,192 +45,74 @@ impl From<shoal_checkpoint::Error> for Error {
     }
 }
 
-/// A fault makes the loop go round again, and any other error ends it.
-fn for_the_loop(error: Error) -> shoal_checkpoint::Error {
-    match error.failure() {
-        Some(failure) => failure.clone().into(),
-        None => shoal_checkpoint::Error::Final(ErrorKind::Io, error.text().to_owned()),
-    }
-}
-
 pub fn is_in_pass() -> bool {
-    lock(&PASS).is_some()
+    IS_IN_PASS.load(Ordering::Relaxed)
 }
 
 pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Result {
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
-    super::keeping::enter_keeper()?;
-    shoal_checkpoint::check_no_earlier_loop().map_err(|error| Error::new(ERR_OTHER, error))?;
-    let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
-    shoal::progress::ending::set_errors_fatal(false);
-    MAY_RECOVER.store(init::get()?.expects_spares(), Ordering::Relaxed);
-    let result = shoal_checkpoint::run_resilient_with(
-        Communicator::world_of(init::get()?),
-        end_if_doomed,
-        |world, checkpoints| {
-            let rank = world.rank();
-            // SAFETY: `join_unchecked` was given the same word.
-            let world = world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new");
-            Arc::get_mut(&mut baseline)
-                .expect("no pass is running")
-                .begin_pass(
-                    world,
-                    std::mem::take(&mut is_first),
-                    checkpoints.latest_number(),
-                    &checkpoints.folder_name(),
-                )
-                .map_err(for_the_loop)?;
-            checkpoints.announce_first(baseline.bookmarks.advice())?;
-            let arrays = Protected::at_start(checkpoints);
-            let may_jump = context.pointer().addr() != function as usize;
-            *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone(), may_jump });
-            checkpoints.enter_program();
-            let mut code = SUCCESS;
-            with_landing(&mut |landing| {
-                OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
-                // SAFETY: the program gave this function for this argument.
-                contain::<Pass>(&mut || code = unsafe { function(context) });
-            });
-            OWN_PASS.set(None);
-            rma::rollback::take_accesses(&mut checkpoints.window_use);
-            let pass = lock(&PASS).take().expect("only the loop ends a pass");
-            match pass.fault {
-                Some(fault) => {
-                    baseline.leave_pass();
-                    Err(fault.into())
-                }
-                None if code == SUCCESS => {
-                    baseline.check_files(&checkpoints.folder_name()).map_err(for_the_loop)
-                }
-                None => {
-                    let text = format!("the program's function returned {code} on rank {rank}");
-                    Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
-                }
-            }
-        },
-    );
-    MAY_RECOVER.store(false, Ordering::Relaxed);
-    result?;
-    baseline.bookmarks.put_back().map_err(|cause| Error::new(ERR_IO, cause))
+    let world = Communicator::world_of(init::get()?);
+    shoal_checkpoint::enter_loop(&world).map_err(|error| Error::new(ERR_OTHER, error))?;
+    let mut code = SUCCESS;
+    // SAFETY: the program gave this function for this argument.
+    let outcome = run_pass(&world, || {
+        contain::<Pass>(&mut || code = unsafe { function(context) });
+        code
+    });
+    link::stop_if_doomed();
+    outcome.map_err(|error| error.made_fatal("the other ranks cannot leave the loop"))
 }
 
-fn check_own_membership(call: &str) -> Result {
-    Ok(comm::get(COMM_WORLD)?.check_own_membership(call)?)
+fn run_pass(world: &Communicator<'static>, model: impl FnOnce() -> std::ffi::c_int) -> Result {
+    let mut checkpoints = Checkpoints::begin(world)?;
+    *lock(&PASS) = Some(Pass { arrays: Protected::at_start(&mut checkpoints), checkpoints });
+    IS_IN_PASS.store(true, Ordering::Relaxed);
+    let code = model();
+    IS_IN_PASS.store(false, Ordering::Relaxed);
+    if code != SUCCESS {
+        fail!(ERR_OTHER, "the program's function returned {code} on rank {}", world.rank());
+    }
+    let Pass { mut checkpoints, .. } = take_pass()?;
+    rma::restores::take_accesses(&mut checkpoints.window_use);
+    io::check_written()?;
+    Ok(checkpoints.end()?)
 }
 
-/// A pass that was left out could open the survivors' files anew. So if its error will be fatal, it does not run on to its next call.
-fn end_if_doomed() {
-    static ONCE: Once = Once::new();
-    let end = || {
-        if let Err(error) = check_own_membership("the pass")
-            && error.failure().is_some()
-            && lock(&PASS).as_ref().is_some_and(|pass| pass.fault.is_none())
-        {
-            let error = error.in_call("MPIX_Run_resilient");
-            Listener::to(&error, Owner::Comm(COMM_NULL)).end_if_fatal(&error);
-        }
-    };
-    // The caller holds the engine.
-    ONCE.call_once(|| drop(spawn_library_thread("shoal-left-out", ENDING_STACK_BYTES, end)));
-}
-
-/// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
-#[inline(always)]
-pub fn check_can_leave(comm: Comm) -> Result {
-    if MAY_RECOVER.load(Ordering::Relaxed)
-        && (OWN_PASS.get().is_none() || is_in_parallel_region(false))
-        && would_leave_pass(comm)
-    {
+fn take_pass() -> Result<Pass> {
+    link::stop_if_doomed();
+    let Some(pass) = lock(&PASS).take() else {
         fail!(
             ERR_OTHER,
-            "a fault could not leave the pass from another thread or an OpenMP region; call MPI outside it, or ask for error codes"
+            "it may be called only while MPIX_Run_resilient runs its function, and by one thread at a time"
         );
-    }
-    Ok(())
-}
-
-/// Whether a fault in a call on `comm` would take this rank out of a pass, with no word to the program.
-#[cold]
-fn would_leave_pass(comm: Comm) -> bool {
-    is_in_pass()
-        && comm::get(comm)
-            .is_ok_and(|comm| comm.group().size() > 1 && Listener::of_communicator(comm).is_unasked())
-}
-
-/// If `error` is a fault in a pass, ends what the pass has under way. If the program has not asked for the error,
-/// returns where to jump, if this thread can.
-pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
-    let fault = error.failure().filter(|failure| shoal_checkpoint::is_fault(failure))?;
-    let older_requests = {
-        let mut pass = lock(&PASS);
-        let pass = pass.as_mut().filter(|pass| pass.may_jump || !is_unasked)?;
-        pass.fault.get_or_insert_with(|| fault.clone());
-        pass.older.requests.clone()
     };
-    let job = init::get().ok()?;
-    job.give_up_pass();
-    let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region(true))?;
-    // Their buffers may be on the stack that is about to be left.
-    if is_unasked {
-        request::end_all_but(job, &older_requests);
-    } else {
-        request::end_shared(job);
-    }
-    is_unasked.then_some(landing)
-}
-
-/// A jump out of OpenMP's region would leave the rest of the team waiting in it. `looks_again` finds a runtime that was loaded late.
-fn is_in_parallel_region(looks_again: bool) -> bool {
-    static GET_LEVEL: LazyLock<Option<extern "C" fn() -> c_int>> = LazyLock::new(find_get_level);
-    GET_LEVEL.or_else(|| looks_again.then(find_get_level)?).is_some_and(|level| level() > 0)
-}
-
-fn find_get_level() -> Option<extern "C" fn() -> c_int> {
-    // SAFETY: the symbol is OpenMP's function of this type, or else null.
-    unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_level".as_ptr())) }
+    Ok(pass)
 }
 
 pub(super) fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut Protected) -> Result) -> Result {
-    let Some((_, checkpoints)) = OWN_PASS.get() else {
-        fail!(
-            ERR_OTHER,
-            "only the function that MPIX_Run_resilient runs may call this, and on its own thread"
-        );
-    };
-    let with_pass = |act: &mut dyn FnMut(&mut Pass)| act(lock(&PASS).as_mut().expect("a pass is running"));
-    let (mut arrays, mut fault) = (Protected::default(), None);
-    // The lock is not kept meanwhile, since another thread that meets a fault must be able to revoke.
-    with_pass(&mut |pass| (arrays, fault) = (std::mem::take(&mut pass.arrays), pass.fault.clone()));
-    // SAFETY: the loop has lent them to this thread for the pass, and `work` runs nothing of the program's that could come here.
-    let result =
-        fault.map_or_else(|| work(unsafe { &mut *checkpoints }, &mut arrays), |fault| Err(fault.into()));
-    with_pass(&mut |pass| pass.arrays = std::mem::take(&mut arrays));
+    let mut pass = take_pass()?;
+    let result = work(&mut pass.checkpoints, &mut pass.arrays);
+    *lock(&PASS) = Some(pass);
     result
 }
 
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
-        rma::rollback::take_accesses(&mut checkpoints.window_use);
-        arrays
-            .regions()
-            .and_then(|regions| {
-                check_at_rest(checkpoints)?;
-                Ok(checkpoints.commit_regions(regions)?)
-            })
-            .map_err(|error| {
-                if error.failure().is_some() {
-                    error
-                } else {
-                    // A rank that was left out has lost its files.
-                    let exclusion = check_own_membership("commit").err();
-                    exclusion.unwrap_or_else(|| error.made_fatal("the other ranks wait in the commit"))
-                }
-            })
+        rma::restores::take_accesses(&mut checkpoints.window_use);
+        let mut commit = || -> Result {
+            let regions = arrays.regions()?;
+            check_at_rest()?;
+            Ok(checkpoints.commit_regions(&regions)?)
+        };
+        commit().map_err(|error| match error.failure() {
+            Some(_) => error,
+            None => error.made_fatal("the other ranks wait in the commit"),
+        })
     })
 }
 
 /// Fails if this rank has something under way, or lost, that a recovery would forget.
-fn check_at_rest(checkpoints: &Checkpoints) -> Result {
+fn check_at_rest() -> Result {
     if request::is_any_active() {
         fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
     }
@@ -259,9 +122,7 @@ fn check_at_rest(checkpoints: &Checkpoints) -> Result {
             "a message has been sent and not received, but only matched by a probe; receive it first"
         );
     }
-    let baseline = lock(&PASS).as_ref().expect("a pass is running").older.clone();
-    baseline.check_files(&checkpoints.folder_name())?;
-    baseline.bookmarks.note_commit(checkpoints.latest_number() + 1).map_err(|cause| Error::new(ERR_IO, cause))
+    io::check_written()
 }
 
 pub fn checkpoint_wait() -> Result {

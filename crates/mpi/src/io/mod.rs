@@ -2,7 +2,6 @@
 
 pub mod access;
 pub mod hints;
-pub mod rollback;
 pub mod unchecked;
 pub mod view;
 
@@ -162,10 +161,14 @@ pub fn file_close(handle: Option<&Cell<File>>) -> Result {
         return Ok(());
     }
     lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
-    file.raw
-        .close()
-        .inspect_err(|error| rollback::note_failed_close(&file.raw, error))
-        .map_err(|error| Error::from(error).on_file(file))
+    file.raw.close().map_err(|error| Error::from(error).on_file(file))
+}
+
+/// Succeeds if all that this rank has begun to write is durable. After a commit, nothing would write it again.
+pub fn check_written() -> Result {
+    let files = lock(&UNCLOSED).clone();
+    files.iter().try_for_each(|file| file.flush())?;
+    unchecked::check()
 }
 
 /// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.

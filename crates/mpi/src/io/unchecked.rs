@@ -44,8 +44,7 @@ pub fn keep(call: &str, error: &Error) {
         ("MPI_File_open", _) => *failed_open = Some(error.text().to_owned()),
         ("MPI_File_delete" | "MPI_File_preallocate", _) | ("MPI_File_close", ERR_FILE) => {}
         // The program clears up after the fault, and this rank's part is synced. A new fault fails `MPI_Finalize` by itself.
-        ("MPI_File_close", _)
-            if *has_recovered && error.failure().is_some_and(shoal_checkpoint::is_fault) => {}
+        ("MPI_File_close", _) if *has_recovered && error.failure().is_some_and(shoal::link::is_fault) => {}
         (_, class) if errors.iter().any(|kept| kept.class == class) => {}
         (_, class) => {
             let cause = failed_open.as_deref().filter(|_| class == ERR_FILE);
@@ -70,14 +69,6 @@ pub fn note_recovery() {
     let mut unchecked = lock(&UNCHECKED);
     unchecked.errors.retain(|kept| !kept.is_of_fault);
     unchecked.has_recovered = true;
-}
-
-/// The resilient loop repeats the calls that a fault has ended, so they have lost nothing.
-pub fn forget_failures() {
-    lock(&UNCHECKED).errors.retain(|kept| !kept.is_of_fault);
-    let has_met_fault =
-        |moved: &Arc<Moved>| matches!(moved.bytes.get(), Some(Err(shoal_io::Error::Failure(_))));
-    lock(&UNCHECKED).requests.retain(|moved| !has_met_fault(moved));
 }
 
 /// The program has looked at an error of this class.

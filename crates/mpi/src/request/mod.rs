@@ -3,7 +3,6 @@
 pub(crate) mod completion;
 pub(crate) mod generalized;
 pub(crate) mod persistent;
-mod rollback;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -17,7 +16,7 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
-pub use self::rollback::{end_all_but, end_shared, free_all_but, is_any_active, is_any_shared};
+
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
@@ -145,7 +144,7 @@ impl Continuation {
         report.store(status);
         match (self, outcome) {
             (_, Outcome::Received(envelope)) => {
-                crate::rma::rollback::note_message(comm, envelope.source);
+                crate::rma::restores::note_message(comm, envelope.source);
                 Ok(())
             }
             (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
@@ -180,6 +179,11 @@ pub enum Kind {
 }
 
 pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
+
+pub fn is_any_active() -> bool {
+    let is_active = |handle| REQUESTS.inspect(handle, |pending| pending.raw.is_some()).is_ok_and(|it| it);
+    REQUESTS.handles_but(&[]).into_iter().any(is_active)
+}
 
 /// The one handle of all requests that were done as soon as they started, as most short sends are.
 pub const DONE: Request = Request(UNTABLED);

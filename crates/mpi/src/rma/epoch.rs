@@ -155,7 +155,7 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
         window.latest.end(LatestEpoch::FENCE);
     }
     drop(epochs);
-    rma::rollback::note_fence(window);
+    rma::restores::note_fence(window);
     Ok(window.raw.fence()?)
 }
 

@@ -1,7 +1,7 @@
 //! Making, querying and freeing windows.
 
 pub(crate) mod epoch;
-pub(crate) mod rollback;
+pub(crate) mod restores;
 pub(crate) mod transfer;
 pub(crate) mod young_windows;
 
@@ -213,7 +213,7 @@ fn make(
         errhandler: Slot::new(Handler::FATAL),
         old_faults: guard::reported_faults().into(),
     };
-    rollback::note_new(&window);
+    restores::note_new(&window);
     handle.set(WINDOWS.insert(window)?);
     Ok(())
 }

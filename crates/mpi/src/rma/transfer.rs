@@ -13,7 +13,7 @@ use crate::abi::*;
 use crate::datatype::{self, Type};
 use crate::error::{Result, fail};
 use crate::request::{self, Blocking, Continuation, Kind};
-use crate::rma::{self, Window, rollback};
+use crate::rma::{self, Window, restores};
 use crate::{comm, op};
 
 /// Whether a call makes a request.
@@ -66,7 +66,7 @@ impl Target {
         let (datatype, target) = (datatype::basic(self.datatype)?, usize::try_from(self.rank).ok()?);
         let window = rma::get(self.window)
             .ok()
-            .filter(|window| window.admits_neighbour(target) && !rollback::is_watching())?;
+            .filter(|window| window.admits_neighbour(target) && !restores::is_watching())?;
         let bytes = usize::try_from(self.count).ok()?.checked_mul(datatype.size_bytes)?;
         let (part, offset) = window.raw.locate(target, self.displacement, bytes)?;
         Some((datatype, part, offset))
@@ -84,8 +84,8 @@ impl Target {
                 fail!(ERR_DISP, "the displacement is {}", self.displacement);
             }
             window.admit(target)?;
-            if rollback::is_watching() {
-                rollback::note_access(window, target);
+            if restores::is_watching() {
+                restores::note_access(window, target);
             }
             act(window, Place { target, displacement: self.displacement, typemap: datatype.typemap }, bytes)
         })

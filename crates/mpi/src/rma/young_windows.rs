@@ -23,7 +23,7 @@ struct Young {
     stage: u32,
     /// Whether this rank has received a message or made a smaller collective in this stage.
     has_news: bool,
-    /// Whether it has protected an array in this stage. [`rollback`](super::rollback) then judges its accesses.
+    /// Whether it has protected an array in this stage. [`restores`](super::restores) then judges its accesses.
     has_protected: bool,
     is_accessed: bool,
     /// The stage and the target of its first access, if that may race.

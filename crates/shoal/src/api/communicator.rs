@@ -39,11 +39,6 @@ impl<'job> Communicator<'job> {
         Self { job, raw: KEPT.get_or_init(|| job.world_again().into()).clone() }
     }
 
-    /// The untyped communicator, unless this one has clones.
-    pub fn into_raw(self, _: RaceFreedom) -> Option<raw::Comm> {
-        Arc::into_inner(self.raw)
-    }
-
     /// This process's rank.
     pub fn rank(&self) -> Rank {
         self.raw.rank()
@@ -74,11 +69,6 @@ impl<'job> Communicator<'job> {
         self.raw.is_world()
     }
 
-    /// Makes it the job's [world](super::Job::world). That is for the end of the resilient loop, and only the first call counts.
-    pub fn become_world(&self) {
-        self.job.last_world.get_or_init(|| self.raw.clone());
-    }
-
     /// What errors call this process's node.
     pub fn node_name(&self) -> &str {
         self.job.node_name()
@@ -87,11 +77,6 @@ impl<'job> Communicator<'job> {
     /// A number that all the job's processes share, and no other job.
     pub fn job_id(&self) -> u64 {
         self.raw.job_id()
-    }
-
-    /// Has a call on any thread [revoke all](Self::revoke_all) before it returns a failure that `is_fault`. It replaces the rule before.
-    pub fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
-        self.raw.revoke_all_on(is_fault);
     }
 
     /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
@@ -105,11 +90,6 @@ impl<'job> Communicator<'job> {
     /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.
     pub fn has_timeouts(&self) -> bool {
         self.raw.has_timeouts()
-    }
-
-    /// A number that changes with each collective that this process calls among several.
-    pub fn all_collectives_called(&self) -> u64 {
-        self.job.collectives_called()
     }
 
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
@@ -361,11 +341,6 @@ impl<'job> Communicator<'job> {
     /// Closes the communicator on every rank, so that all of them come to rebuild it.
     pub fn revoke(&self) {
         self.raw.revoke();
-    }
-
-    /// Revokes this and every other communicator that this process shares with another.
-    pub fn revoke_all(&self) {
-        self.job.revoke_all();
     }
 
     /// Whether this rank has heard that the communicator is revoked.

@@ -31,7 +31,7 @@ pub fn init() -> Result<Job> {
 impl Job {
     /// All ranks of the job. For a replacement, the communicator that it was recruited into. After the resilient loop, those of its last pass.
     pub fn world(&self) -> Communicator<'_> {
-        Communicator { job: &self.raw, raw: self.raw.last_world.get().unwrap_or(&self.world).clone() }
+        Communicator { job: &self.raw, raw: self.world.clone() }
     }
 
     /// What errors call this process's node.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_os::{Loan, Region};
+use shoal_os::{Bytes, Loan, Region};
 use shoal_plan::{Flow, Rank};
 
 use super::Communicator;
@@ -10,10 +10,10 @@ use crate::Result;
 use crate::raw::{self, Action};
 
 /// What [`Communicator::ship`] has started. If it is dropped, the transfer ends unseen.
-pub struct Shipment<'job> {
+pub struct Shipment<'job, B = Vec<u8>> {
     job: &'job raw::Job,
     request: raw::Request,
-    spaces: Vec<Loan>,
+    spaces: Vec<Loan<B>>,
 }
 
 impl<'job> Communicator<'job> {
@@ -23,7 +23,7 @@ impl<'job> Communicator<'job> {
     ///
     /// # Panics
     /// If a rank does not exist.
-    pub fn ship(&self, sends: Vec<(Rank, Arc<Vec<u8>>)>, receives: Vec<(Rank, Vec<u8>)>) -> Shipment<'job> {
+    pub fn ship<B: Bytes>(&self, sends: Vec<(Rank, Arc<B>)>, receives: Vec<(Rank, B)>) -> Shipment<'job, B> {
         let [mut inputs, mut outputs] = [(); 2].map(|()| vec![Vec::new(); self.size()]);
         for (to, block) in sends {
             inputs[to].push(Region::sharing(block));
@@ -42,16 +42,16 @@ impl<'job> Communicator<'job> {
     }
 }
 
-impl Shipment<'_> {
+impl<B: Bytes> Shipment<'_, B> {
     /// Waits for the end, and gives the blocks that were received, in the order in which they were listed.
-    pub fn wait(mut self) -> Result<Vec<Vec<u8>>> {
+    pub fn wait(mut self) -> Result<Vec<B>> {
         let request = std::mem::replace(&mut self.request, raw::Request::DONE);
         self.job.wait_any(std::iter::once(((), request))).1?;
         Ok(self.spaces.drain(..).map(|loan| loan.end().expect("a finished action has no region")).collect())
     }
 }
 
-impl Drop for Shipment<'_> {
+impl<B> Drop for Shipment<'_, B> {
     fn drop(&mut self) {
         self.job.discard(self.request);
     }

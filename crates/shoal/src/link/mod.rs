@@ -3,7 +3,10 @@
 //! Each start of the model on all ranks is a *pass*. The two processes share a [page](page), and a socket on which the model
 //! sends [requests](Request). With no keeper, every call here but [`fault`] and [`start_again`] is harmless.
 
+mod doom;
 pub mod page;
+mod record;
+pub mod scratch;
 pub mod shelf;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -18,7 +21,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_os::descriptor::{Checked, await_input};
 
+pub use self::doom::{doom, stop_if_doomed};
 use self::page::{Welcome, Word};
+pub use self::record::Record;
 use crate::init::descriptors::{receive_with_files, send_with_files};
 use crate::{Failure, FailureKind};
 
@@ -98,6 +103,11 @@ pub fn is_kept() -> bool {
 /// How often the model has been started before. It is the same on all ranks.
 pub fn pass() -> u64 {
     welcome().map_or(0, |it| it.pass)
+}
+
+/// Whether this model's keeper began as a spare, and so has missed the first passes.
+pub fn has_spare_keeper() -> bool {
+    welcome().is_some_and(|it| it.has_spare_keeper)
 }
 
 /// Why the pass before this one has ended.
@@ -184,6 +194,7 @@ pub fn leave_loop() {
 
 /// Ends the time in which the model can be started again, by a vote of the keepers.
 pub(crate) fn finish() {
+    stop_if_doomed();
     if is_restartable() {
         if ask::<()>(&Request::LeaveLoop, None).is_err() {
             await_kill()
@@ -194,6 +205,7 @@ pub(crate) fn finish() {
 
 /// For a loop that has failed for good. What follows is the program's own affair.
 pub fn give_up() {
+    stop_if_doomed();
     IS_RESTARTABLE.store(false, Relaxed);
     tell(&Request::GiveUp);
 }

@@ -42,6 +42,8 @@ pub struct Welcome {
     pub cause: Option<String>,
     /// See [`was_on_purpose`](super::was_on_purpose).
     pub was_on_purpose: bool,
+    /// See [`has_spare_keeper`](super::has_spare_keeper).
+    pub has_spare_keeper: bool,
     /// Whether it is [restartable](super::is_restartable) from its start.
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.

@@ -11,6 +11,8 @@ use std::sync::{Mutex, PoisonError};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use shoal_os::descriptor::above_standard;
+use shoal_os::slot::Slot;
 
 use super::Request;
 
@@ -37,9 +39,20 @@ pub type Reply = Result<Vec<String>, i32>;
 
 /// Makes an empty file, and [`put`]s it.
 pub fn make(name: &str) -> io::Result<File> {
-    let label: String = "shoal-".chars().chain(name.chars()).take(LABEL_CHARACTERS).collect();
-    let file = File::from(memfd_create(label, MemfdFlags::CLOEXEC)?);
+    let file = new_file(name)?;
     put(name, &file).map(|()| file)
+}
+
+/// Makes an empty slot with room for `bytes`, and [`put`]s it. It takes no descriptor, so the program cannot close it.
+pub fn make_slot(name: String, bytes: usize) -> io::Result<Slot> {
+    let file = new_file(&name)?;
+    let slot = Slot::new(name, &file, bytes)?;
+    put(&slot.name, &file).map(|()| slot)
+}
+
+fn new_file(name: &str) -> io::Result<File> {
+    let label: String = "shoal-".chars().chain(name.chars()).take(LABEL_CHARACTERS).collect();
+    Ok(above_standard(|| memfd_create(label, MemfdFlags::CLOEXEC))?.into())
 }
 
 /// Keeps `file` under `name`, in place of any other. All handles on it share one position.

@@ -422,6 +422,7 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
 
 /// Runs after the program's own exit handlers.
 fn on_exit(status: u8) {
+    link::stop_if_doomed();
     link::note_ending(true);
     if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
         exit_unfinalized(member, status);

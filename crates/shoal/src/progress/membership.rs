@@ -177,6 +177,7 @@ impl Runtime {
 
     /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
     pub fn abort(&self, code: i32) -> ! {
+        crate::link::stop_if_doomed();
         // Held to the end, so that no other thread gets an error from the ranks that go first.
         self.abort_with(&mut self.lock.enter(), ending::abort_status(code))
     }

@@ -29,8 +29,6 @@ pub struct Job {
     is_replacement: bool,
     replaces_rank_0: bool,
     program: Option<usize>,
-    /// The communicator with which the resilient loop has ended.
-    pub(crate) last_world: std::sync::OnceLock<Arc<Comm>>,
 }
 
 impl Job {
@@ -133,18 +131,8 @@ impl Job {
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
         speak_as(world.rank());
         let replaces_rank_0 = is_replacement && world.rank() == 0;
-        let last_world = Default::default();
         Ok((
-            Self {
-                runtime,
-                process,
-                node_name,
-                addresses,
-                is_replacement,
-                replaces_rank_0,
-                program,
-                last_world,
-            },
+            Self { runtime, process, node_name, addresses, is_replacement, replaces_rank_0, program },
             world,
             alone,
         ))

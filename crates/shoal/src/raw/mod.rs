@@ -60,7 +60,6 @@ pub use self::operator::{Operator, reduction};
 pub use self::partitioned::PartitionedSend;
 pub use self::rollback::after_finalizing;
 pub use crate::diagnose::crash_report::Complaint;
-pub use crate::error::returned_failures;
 
 /// The result of an action. Only the engine's errors arise at this layer.
 pub type Result<T> = std::result::Result<T, crate::Failure>;

@@ -5,7 +5,6 @@ use std::sync::Mutex;
 use shoal_engine::Backlog;
 
 use super::{Act, Action, Comm, Job, Request, Result};
-use crate::progress::Runtime;
 
 static LAST_WORK: Mutex<Vec<Box<dyn FnOnce() + Send>>> = Mutex::new(Vec::new());
 
@@ -21,29 +20,7 @@ pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
     LAST_WORK.lock().expect("nothing panics under it").push(work);
 }
 
-fn give_up_pass(runtime: &Runtime) {
-    runtime.with(|engine| engine.revoke_all());
-    runtime.catch_up_on_exclusion();
-}
-
 impl Job {
-    /// Whether the job has had spares, or may get some.
-    pub fn expects_spares(&self) -> bool {
-        self.runtime.with(|engine| {
-            engine.config().spares > 0 || engine.world().is_some_and(|world| engine.vacancies(world) > 0)
-        })
-    }
-
-    /// Revokes every communicator that this process shares with another.
-    pub fn revoke_all(&self) {
-        self.runtime.with(|engine| engine.revoke_all());
-    }
-
-    /// For a fault in a pass, before the program hears of it.
-    pub fn give_up_pass(&self) {
-        give_up_pass(&self.runtime);
-    }
-
     pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
         self.runtime.on_exclusion(work);
     }
@@ -52,13 +29,6 @@ impl Job {
     pub fn discard(&self, request: Request) {
         if let Some(request) = request.0 {
             self.runtime.with(|engine| engine.detach(request));
-        }
-    }
-
-    /// If `request` is a partitioned send that has yet to leave, has it fail instead.
-    pub fn abandon_partitioned_send(&self, request: Request) {
-        if let Some(request) = request.0 {
-            self.runtime.with(|engine| engine.abandon_partitioned_send(request));
         }
     }
 
@@ -90,15 +60,6 @@ impl Comm {
     /// The same on all its members, and on no other communicator.
     pub fn number(&self) -> u64 {
         self.comm.to_bits()
-    }
-
-    pub(crate) fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
-        let runtime = std::sync::Arc::downgrade(&self.runtime);
-        *crate::error::reaction() = Some(Box::new(move |failure| {
-            if let Some(runtime) = runtime.upgrade().filter(|_| is_fault(failure)) {
-                give_up_pass(&runtime);
-            }
-        }));
     }
 
     pub(crate) fn has_timeouts(&self) -> bool {

@@ -12,8 +12,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::{FallocateFlags, fallocate, fstat};
+use rustix::process::{Resource, getrlimit};
 use shoal_os::descriptor::Checked;
 use shoal_os::guest_book::GuestBook;
 use shoal_os::offspring::Offspring;
@@ -251,15 +251,13 @@ fn new_segment() -> Option<(u32, Segment)> {
     Segment::new(bytes.next_multiple_of(PAGE_BYTES)).ok()
 }
 
-/// Makes the file as large as the hard limit allows, and returns its size. Passing the soft one would raise SIGXFSZ.
+/// Makes the file as large as the hard limit allows, and returns its size.
 fn grow(file: &OwnedFd) -> io::Result<u64> {
     let limit = getrlimit(Resource::Fsize);
     let (bytes, present_bytes) =
         (limit.maximum.unwrap_or(u64::MAX).min(FILE_BYTES), fstat(file)?.st_size as u64);
     if present_bytes < bytes {
-        setrlimit(Resource::Fsize, Rlimit { current: limit.maximum, ..limit })?;
-        let grown = ftruncate(file, bytes);
-        setrlimit(Resource::Fsize, limit).and(grown)?;
+        shoal_os::slot::grow(file, bytes)?;
     }
     Ok(bytes.max(present_bytes))
 }

@@ -156,10 +156,6 @@ impl Compiler {
         if calls.iter().any(Call::keeps_bare_address) {
             command.args(FOR_BARE_ADDRESSES);
         }
-        if self.last("-fcheck=").is_some() {
-            // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
-            command.arg("-fcheck=no-recursion");
-        }
         if !stubs.is_empty() || self.marks().next().is_some() {
             // Optimising at link time would drop what is added to the assembly.
             command.arg("-fno-lto");
