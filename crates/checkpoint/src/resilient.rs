@@ -47,6 +47,7 @@ pub fn enter_loop(world: &Communicator) -> Result {
     if HAS_RUN.swap(true, Ordering::Relaxed) {
         fail!(Misuse, "a process has only one resilient loop, since a recovery would enter the first");
     }
+    shoal_os::files::watch().or_else(|cause| -> Result { fail!(Io, "{cause}") })?;
     link::enter_loop();
     Ok(())
 }
