@@ -43,8 +43,8 @@ enum Command {
     Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
-    Keep,
-    /// Runs `keep`, and cleans up after it
+    Proxy,
+    /// Runs `proxy`, and cleans up after it
     #[command(hide = true)]
     Guard,
     /// Speaks for a node whose ranks have all ended, under another launcher
@@ -96,7 +96,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::SuspendTimeouts(options) => status::suspension::suspend(&options).map(|()| 0),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
-        Command::Keep => launch::keep().map(|()| 0),
+        Command::Proxy => launch::serve_as_proxy().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
         Command::Witness { detach: true, .. } => Ok(node_monitor::detach().map(|()| 0)?),
         Command::Witness { lever: Some(lever), process: Some(process), .. } => {

@@ -35,7 +35,7 @@ impl Keeper<'_> {
         // A model that was asked to end may have stopped short.
         if !ending.success() || word(Word::IsAskedToEnd).load(Relaxed) != 0 {
             (self.hooks.finish_saving)();
-        } else if self.comm.rank() == 0 && ending::await_output() {
+        } else if ending::await_output() {
             (self.hooks.finish_run)();
         }
         ending::pass_on(ending)

@@ -40,7 +40,7 @@ pub struct Hooks {
     pub start_saving: fn(),
     /// The same, and waits until they are there.
     pub finish_saving: fn(),
-    /// Called on rank 0, once the job has succeeded.
+    /// Says that the model has succeeded on this rank.
     pub finish_run: fn(),
 }
 
@@ -67,7 +67,7 @@ pub fn may_enter_early() -> bool {
 pub fn keep(world: Option<Communicator>, hooks: Hooks) -> ! {
     shoal_os::beginning::note();
     shoal_os::exit::forget_output();
-    shoal_os::relay::rename(c"shoal-keeper");
+    shoal_os::relay::rename(link::KEEPER_NAME);
     link::become_keeper();
     let is_late = world.is_some();
     let job = (!is_late).then(|| shoal::init().unwrap_or_else(|error| refuse(&error)));

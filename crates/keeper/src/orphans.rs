@@ -1,9 +1,10 @@
 //! The processes that a model has started. None may outlive its pass, or it could write beside the next.
 
 use std::time::Instant;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use rustix::process::{self, Pid, Signal, WaitOptions};
+use shoal_os::process::children;
 
 use crate::limits::{ORPHAN_POLL, ORPHAN_TIME};
 
@@ -13,17 +14,10 @@ pub struct Orphans {
     strangers: Vec<Pid>,
 }
 
-fn children() -> Vec<Pid> {
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let lists: String =
-        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
-    lists.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
-}
-
 impl Orphans {
     pub fn adopt() -> io::Result<Self> {
         process::set_child_subreaper(Some(process::getpid()))?;
-        Ok(Self { strangers: children() })
+        Ok(Self { strangers: children("self") })
     }
 
     /// For when the model has been reaped.
@@ -31,7 +25,7 @@ impl Orphans {
         let start = Instant::now();
         loop {
             while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
-            let mut left = children();
+            let mut left = children("self");
             // A child's number is not reused before it is reaped here. One that has become another user's is beyond reach.
             left.retain(|&pid| !self.strangers.contains(&pid) && process::test_kill_process(pid).is_ok());
             if left.is_empty() {

@@ -195,6 +195,9 @@ impl Post {
         }
         let model = self.model.as_mut().expect("it is at the fence");
         model.session.release(all);
+        if model.session.stage == Stage::Running {
+            ending::tell_of_models_start();
+        }
         if let Some(pid) =
             model.pid().filter(|_| model.session.stage == Stage::Running && crate::restarts().is_some())
         {

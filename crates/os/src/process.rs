@@ -216,3 +216,11 @@ pub fn lineage() -> impl Iterator<Item = String> {
         status.lines().find_map(|line| Some(line.strip_prefix("PPid:")?.trim().to_owned()))
     })
 }
+
+/// The children of all threads of a process, which is named as in `/proc`. Not every kernel lists them.
+pub fn children(process: &str) -> Vec<rustix::process::Pid> {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let lists: String =
+        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(|pid| rustix::process::Pid::from_raw(pid.parse().ok()?)).collect()
+}

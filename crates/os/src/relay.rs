@@ -1,6 +1,6 @@
 //! For a process that stands between a launcher and a program: catching the signals that are meant for the program.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd};
@@ -111,10 +111,10 @@ pub fn die_of(number: c_int) -> ! {
 }
 
 /// Gives this process a name of its own, so that `pkill`, even with `-f`, finds only ranks by the program's name.
-pub fn rename(name: &CStr) {
+pub fn rename(name: &str) {
     crate::arguments::original();
     // The caller may not be the first thread.
-    let _ = std::fs::write("/proc/self/comm", name.to_bytes());
+    let _ = std::fs::write("/proc/self/comm", name);
     // SAFETY: it is a writable string, which this process will not use again.
     unsafe { program_invocation_name.write_bytes(b'-', libc::strlen(program_invocation_name)) };
 }

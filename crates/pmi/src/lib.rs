@@ -11,6 +11,9 @@ pub use bootstrap::{Bootstrap, Error};
 /// then on they look after their own failures. Other launchers store it like any other.
 pub const STARTED_KEY: &str = "shoal-started";
 
+/// Its value in a job of keepers. Each then tells [`Status::Started`](pmi1::Status::Started) when its model has started.
+pub const KEEPERS: &str = "keepers";
+
 /// How the name of a store of `shoal run` begins.
 pub const STORE_PREFIX: &str = "shoal_";
 

@@ -16,8 +16,8 @@ pub fn guard() -> Result<()> {
     let _orphans = family::adopt()?;
     Command::new(shoal_os::launch::own_executable())
         .arg0("shoal")
-        .arg("keep")
+        .arg("proxy")
         .status()
-        .context("cannot start a keeper")?;
+        .context("cannot start a proxy")?;
     Ok(())
 }

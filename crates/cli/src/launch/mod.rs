@@ -60,7 +60,7 @@ pub use self::machines::{Departure, Endpoints, Machines, meet};
 use self::machines::{Meeting, Tree};
 pub use self::program::Program;
 use self::proxies::Proxies;
-pub use self::proxy::keep;
+pub use self::proxy::serve_as_proxy;
 pub use self::site::Site;
 pub use self::step::{StepJob, run_step, run_task};
 use self::supervisor::{Event, Supervisor};
@@ -113,6 +113,12 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
 }
 
 impl Job {
+    /// Whether this machine begins with any process that is no spare.
+    fn has_workers_here(&self) -> bool {
+        let workers = self.site.layout.size().saturating_sub(self.spares);
+        !self.is_newcomer && (0..workers).any(|rank| self.site.holds(rank))
+    }
+
     /// A job on one machine stays on loopback. A newcomer's processes find their own way to the job.
     fn default_address(&self) -> &'static str {
         if self.is_newcomer { "" } else { "127.0.0.1" }

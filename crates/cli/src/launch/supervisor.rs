@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use shoal_plan::{Node, Rank};
-use shoal_pmi::STARTED_KEY;
+use shoal_pmi::{KEEPERS, STARTED_KEY};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
@@ -535,7 +535,7 @@ impl<'job> Supervisor<'job> {
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
             Statement::Bequeathed(relic) => self.relics.push(relic),
-            Statement::Started => {}
+            Statement::Started => self.injector.start_clock(Origin::Startup),
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)
                 if self.has_started && self.curfew.is_none() && self.request_to_end.is_none() =>
@@ -690,6 +690,8 @@ impl<'job> Supervisor<'job> {
 
     fn release(&mut self, news: Pairs) {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
+        let awaits_models = self.job.has_workers_here()
+            && news.iter().any(|(key, value)| key == STARTED_KEY && value == KEEPERS);
         self.is_shoals |= news.iter().any(|(key, _)| key.starts_with("shoal-"));
         self.barrier = Barrier::default();
         self.tree.send_down(&Note::Release(news.clone()));
@@ -707,7 +709,9 @@ impl<'job> Supervisor<'job> {
             self.left_out.clear();
             self.rank_table.begin_program();
             self.tree.outlast_outages(self.job.outage_deadline);
-            self.injector.start_clock(Origin::Startup);
+            if !awaits_models {
+                self.injector.start_clock(Origin::Startup);
+            }
         }
     }
 

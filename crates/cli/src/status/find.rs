@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Asker, JobOverview, MODEX_NAME};
+use shoal::link::KEEPER_NAME;
 
 use super::limits::FEW_DESCRIPTORS;
 
@@ -15,9 +16,15 @@ pub struct Job {
     pub program: String,
     /// The job's first process that was found on each node.
     pub pids: Vec<u32>,
+    /// The job that has started this one, and starts it again after a fault.
+    pub keepers: Option<Box<Job>>,
 }
 
 impl Job {
+    pub fn is_of_keepers(&self) -> bool {
+        self.program == KEEPER_NAME
+    }
+
     pub fn asker(&self) -> Result<Asker<'_>> {
         Ok(Asker::new(&self.overview.directory, self.overview.node, &self.overview.key)?)
     }
@@ -27,10 +34,24 @@ impl Job {
 ///
 /// Looking at every process is slow on a crowded machine, so that is the last resort.
 pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
+    let mut jobs = all_jobs(pid)?;
+    for model in jobs.iter_mut().filter(|it| !it.is_of_keepers()) {
+        let parent = ancestors(model.pids[0]).nth(1);
+        model.keepers = jobs_of(parent).pop().filter(Job::is_of_keepers).map(Box::new);
+    }
+    // Keepers are shown only while they have no model here.
+    let hidden =
+        Vec::from_iter(jobs.iter().filter_map(|it| Some(*it.keepers.as_ref()?.overview.key.expose())));
+    jobs.retain(|job| !hidden.contains(job.overview.key.expose()));
+    Ok(jobs)
+}
+
+fn all_jobs(pid: Option<u32>) -> Result<Vec<Job>> {
     let Some(pid) = pid else { return Ok(jobs_of(everybody()?)) };
     let Some(is_own) = is_own(pid) else { bail!("there is no process {pid}") };
     ensure!(is_own, "process {pid} is another user's, and only a job's owner may ask about it");
-    let jobs = jobs_of(if overview(pid).is_some() { vec![pid] } else { descendants(pid) });
+    let is_rank = overview(pid).is_some() && name(pid) != KEEPER_NAME;
+    let jobs = jobs_of([pid].into_iter().chain(if is_rank { Vec::new() } else { descendants(pid) }));
     if !jobs.is_empty() {
         return Ok(jobs);
     }
@@ -61,13 +82,14 @@ fn jobs_of(pids: impl IntoIterator<Item = u32>) -> Vec<Job> {
         );
         match jobs.iter_mut().find(|job| job.overview.key.expose() == overview.key.expose()) {
             Some(job) => job.pids.push(pid),
-            None => {
-                let program = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
-                jobs.push(Job { overview, program: program.trim_end().into(), pids: vec![pid] });
-            }
+            None => jobs.push(Job { overview, program: name(pid), pids: vec![pid], keepers: None }),
         }
     }
     jobs
+}
+
+fn name(pid: u32) -> String {
+    fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().into()
 }
 
 /// `None` if there is no such process.
@@ -104,15 +126,8 @@ fn modex(pid: u32) -> Option<File> {
 }
 
 fn descendants(pid: u32) -> Vec<u32> {
-    let mut family = Vec::new();
-    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(|child| child.parse().ok()) {
-            family.push(child);
-            family.extend(descendants(child));
-        }
-    }
-    family
+    let children = shoal_os::process::children(&pid.to_string()).into_iter().map(|it| it.as_raw_pid() as u32);
+    children.flat_map(|child| [child].into_iter().chain(descendants(child))).collect()
 }
 
 fn ancestors(pid: u32) -> impl Iterator<Item = u32> {

@@ -123,7 +123,7 @@ fn has_bit(bits: &[u8], number: usize) -> bool {
 }
 
 fn list(jobs: &[Job], options: &Options) -> Result<()> {
-    let row = |Job { overview, program, pids }: &Job| {
+    let row = |Job { overview, program, pids, .. }: &Job| {
         let (ranks, nodes) = (overview.directory.processes().count(), overview.directory.occupied().count());
         json!({ "pid": pids[0], "program": program, "ranks": ranks, "nodes": nodes })
     };
@@ -152,7 +152,13 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
         }
         let status = look(job, &mut asker, &mut sampler);
         if status.findings.nodes.iter().any(|node| node.is_silent) && !find::is_running(job)? {
-            return Ok(print::line(if options.json { r#"{"verdict":"ENDED"}"# } else { "ENDED" })?);
+            let is_kept = job.keepers.as_deref().map_or(Ok(false), find::is_running)?;
+            let verdict = if is_kept { "RESTARTED" } else { "ENDED" };
+            return Ok(print::line(&if options.json {
+                json!({ "verdict": verdict }).to_string()
+            } else {
+                verdict.into()
+            })?);
         } else if options.json {
             return Ok(print::line(&serde_json::to_string(&status)?)?);
         } else if options.once || !io::stdout().is_terminal() {

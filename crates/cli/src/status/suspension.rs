@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Answer, Question};
 use shoal_plan::Node;
 
+use super::find::Job;
 use crate::run::warn;
 use crate::{print, units};
 
@@ -27,6 +28,20 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     let [job] = &jobs[..] else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
+    if job.is_of_keepers() {
+        warn("no model runs on this machine now, so this holds only for the keepers");
+    }
+    // The keepers would take a stopped node for a lost one too.
+    job.keepers.as_deref().into_iter().chain([job]).try_for_each(|job| suspend_job(job, time))?;
+    Ok(print::line(&match time.is_zero() {
+        true => format!("The timeouts of {} are in force.", job.program),
+        false => {
+            format!("The timeouts of {} are suspended for {}.", job.program, humantime::format_duration(time))
+        }
+    })?)
+}
+
+fn suspend_job(job: &Job, time: Duration) -> Result<()> {
     job.overview.meet_newcomers();
     let (mut asker, directory) = (job.asker()?, &job.overview.directory);
     if let Some(lack) = super::find_unlisted_node(job, &mut asker).filter(|_| !time.is_zero()) {
@@ -71,10 +86,5 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
             "{name} does not answer; it gets the new time as it wakes, but keeps the old if it is cut off"
         ));
     }
-    Ok(print::line(&match time.is_zero() {
-        true => format!("The timeouts of {} are in force.", job.program),
-        false => {
-            format!("The timeouts of {} are suspended for {}.", job.program, humantime::format_duration(time))
-        }
-    })?)
+    Ok(())
 }

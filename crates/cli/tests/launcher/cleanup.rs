@@ -4,7 +4,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{Launcher, eventually, run, shell, state};
 
-/// Prints the numbers of its keeper, itself, a child, and a daemon that has left its session and lost its parent.
+/// Prints the numbers of its proxy, itself, a child, and a daemon that has left its session and lost its parent.
 const FAMILY: &str = "sleep 1000 & echo $PPID $$ $! $(setsid sleep 1000 >&2 & echo $!)";
 
 /// When a process began, which tells it from a later one with the same number.
@@ -46,11 +46,11 @@ fn a_killed_launcher_takes_even_stopped_ranks_and_daemons_with_it() {
 }
 
 #[test]
-fn a_killed_keeper_ends_the_job_and_leaves_nothing() {
+fn a_killed_proxy_ends_the_job_and_leaves_nothing() {
     let mut launcher = Launcher::start(&mut shell("-n 2", &format!("{FAMILY}; wait")));
     let families = launcher.read_lines(2);
-    let keeper = families[0].split(' ').next().unwrap().parse().unwrap();
-    kill_process(Pid::from_raw(keeper).unwrap(), Signal::KILL).unwrap();
+    let proxy = families[0].split(' ').next().unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(proxy).unwrap(), Signal::KILL).unwrap();
     launcher.finish().assert_one_line(1, "launcher's own processes");
     assert_all_end(&families);
 }

@@ -78,7 +78,7 @@ fn last_output_that_cannot_be_written_fails_the_job() {
 }
 
 #[test]
-fn a_keeper_that_is_killed_with_the_last_output_fails_the_job() {
+fn a_proxy_that_is_killed_with_the_last_output_fails_the_job() {
     let script =
         "printf result; (while kill -0 $$; do sleep 0.1; done; sleep 0.5; kill -9 $PPID) 2> /dev/null &";
     run(&mut shell("", script)).assert_one_line(1, "launcher's own processes");

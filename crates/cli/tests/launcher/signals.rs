@@ -12,7 +12,7 @@ fn send(pid: &str, signal: Signal) {
     kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
 }
 
-/// The launcher's own processes between it and a rank, the keeper first.
+/// The launcher's own processes between it and a rank, the proxy first.
 fn between(launcher: &Launcher, rank: &str) -> Vec<String> {
     let parent = |pid: &String| {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
@@ -269,7 +269,7 @@ fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     assert_eq!(launcher.read_lines(1), line);
     let before = io_count(&sentinel, "rchar");
     show(&sentinel, Signal::TERM);
-    eventually("the keeper has answered", || io_count(&sentinel, "rchar") != before);
+    eventually("the proxy has answered", || io_count(&sentinel, "rchar") != before);
     // It also writes unasked. The sentinel has woken it before it sleeps itself.
     for pid in [&sentinel, &between(&launcher, &sentinel)[0]] {
         eventually("the report has been read", || state(pid) == Some('S'));

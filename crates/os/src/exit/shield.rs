@@ -92,7 +92,7 @@ fn split() -> io::Result<()> {
 }
 
 fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
-    crate::relay::rename(c"shoal-shield");
+    crate::relay::rename("shoal-shield");
     // Hydra is to see these two close only once there is a status to collect.
     close_all_but(&[Some(libc::STDERR_FILENO), env::var("PMI_FD").ok().and_then(|it| it.parse().ok())]);
     let status = relay_until_end(rank);

@@ -306,7 +306,7 @@ fn join_under(
 pub fn conclude(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
     if pmi.rank() == 0 {
         Input::publish(pmi)?;
-        pmi.put(STARTED_KEY, "1")?;
+        pmi.put(STARTED_KEY, if crate::link::is_keeper() { shoal_pmi::KEEPERS } else { "1" })?;
     }
     pmi.fence()
 }

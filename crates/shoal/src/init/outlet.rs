@@ -80,15 +80,13 @@ pub(super) fn share(stream: u8) -> Stdio {
 
 /// The output of the last of this process's children that `stream` goes through.
 fn behind_filter(stream: u8) -> Option<String> {
-    let threads = fs::read_dir("/proc/self/task").ok()?.flatten();
-    let children: String =
-        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
-    let (mut children, mut outlet) = (Vec::from_iter(children.split_whitespace()), None::<String>);
+    let mut children = Vec::from_iter(shoal_os::process::children("self").iter().map(Pid::to_string));
+    let mut outlet = None::<String>;
     while let Some(pipe) =
         file(outlet.as_ref().unwrap_or(&link("self", stream))).filter(|it| !it.starts_with('/'))
         && let Some(reader) = children.iter().position(|it| file(&link(it, 0)).as_ref() == Some(&pipe))
     {
-        outlet = Some(link(children.swap_remove(reader), 1));
+        outlet = Some(link(&children.swap_remove(reader), 1));
     }
     outlet
 }

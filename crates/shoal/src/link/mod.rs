@@ -25,6 +25,9 @@ use crate::{Failure, FailureKind};
 /// Holds the keeper's process number and the socket's descriptor. The model's own children inherit it, and are not kept.
 pub const VARIABLE: &str = "PMI_SHOAL_KEEPER";
 
+/// What a keeper is called among the processes.
+pub const KEEPER_NAME: &str = "shoal-keeper";
+
 /// The longest request or reply.
 const MESSAGE_BYTES: usize = 64 << 10;
 

@@ -112,6 +112,11 @@ pub(crate) fn tell_of_end_of_start() {
     }
 }
 
+/// For a keeper whose model has started. The times of injected faults count from the first such word.
+pub fn tell_of_models_start() {
+    tell(Status::Started);
+}
+
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);

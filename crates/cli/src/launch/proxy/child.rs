@@ -15,7 +15,9 @@ use std::time::Duration;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process};
 use shoal::init::input::{GIVEN_VARIABLE, STAND_IN_VARIABLE};
+use shoal::link::KEEPER_NAME;
 use shoal_os::missing_input;
+use shoal_os::process::children;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::StatusChannel;
 
@@ -128,7 +130,10 @@ impl ChildRank {
 
     pub fn signal(&self, signal: Signal) {
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
-        for pid in self.pid.into_iter().chain(wrapped) {
+        let program = wrapped.or(self.pid).and_then(Process::find);
+        // A keeper passes on no signal of a launcher's, and could not pass on SIGSTOP.
+        let kept = program.filter(|it| it.name == KEEPER_NAME).map(|it| children(&it.pid.to_string()));
+        for pid in self.pid.into_iter().chain(wrapped).chain(kept.into_iter().flatten()) {
             let _ = kill_process(pid, signal);
         }
     }

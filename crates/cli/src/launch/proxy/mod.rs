@@ -97,9 +97,9 @@ struct Lingering {
 const PIPES: epoll::EventData = epoll::EventData::new_u64(0);
 
 /// Serves the supervisor, whose stream is on standard output, until it is told to finish or that ends.
-pub fn keep() -> Result<()> {
+pub fn serve_as_proxy() -> Result<()> {
     let supervisor = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let assignment = wire::receive(&supervisor).context("only `shoal run` can start a keeper")?;
+    let assignment = wire::receive(&supervisor).context("only `shoal run` can start a proxy")?;
     let orphans = family::adopt()?;
     // A respawned process and a wrapped one take more files than the supervisor has counted.
     let limit = *child::FILE_LIMIT;
@@ -400,7 +400,7 @@ impl Proxy {
         self.child_ranks
             .iter()
             .position(|child| child.rank == rank)
-            .expect("orders go to the rank's own keeper")
+            .expect("orders go to the rank's own proxy")
     }
 
     fn restart(&mut self, index: usize) -> io::Result<()> {

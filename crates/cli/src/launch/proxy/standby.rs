@@ -151,5 +151,5 @@ fn spawn(body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("a panic ends the keeper")
+    shared.lock().expect("a panic ends the proxy")
 }
