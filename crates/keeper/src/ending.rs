@@ -48,7 +48,7 @@ impl Keeper<'_> {
         ending.is_some_and(|(ending, (signal, _))| ending.signal().is_none_or(|it| it == signal.as_raw()))
     }
 
-    /// Leaves the job as the model has. If others were not asked to end, a spare takes this one's place.
+    /// Leaves the job as the model has.
     pub fn obey(&mut self) -> ! {
         let ending = self.post.model.as_ref().and_then(|it| it.ending).expect("the model has obeyed");
         (self.hooks.finish_saving)();

@@ -38,8 +38,10 @@ const HAS_COMMITTED: u32 = 1 << 4;
 const HAS_CRASHED: u32 = 1 << 5;
 const HAS_MET_FAULT: u32 = 1 << 6;
 const HAS_MET_OUTAGE: u32 = 1 << 7;
-/// Its model has ended on request. It leaves after the vote.
+/// Its model has ended on request.
 const HAS_OBEYED: u32 = 1 << 8;
+const HAS_NOT_OBEYED: u32 = 1 << 9;
+const WAS_NOT_ASKED: u32 = 1 << 10;
 
 /// What all keepers know alike. A spare is told it when they meet.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -147,9 +149,14 @@ impl<'job> Keeper<'job> {
                 let text = self.comm.lost_member("the pass").unwrap_or(loss.clone());
                 reason::note(&mut self.cause, Reason::new(Kind::Loss, text));
             }
-            if own & HAS_OBEYED != 0 {
+            // If all were asked to end and one has, the job ends. Otherwise a spare takes that one's place.
+            let is_ending = raised & HAS_OBEYED != 0 && raised & WAS_NOT_ASKED == 0;
+            let is_final = raised & IS_FINAL != 0 || raised & IS_RESTARTABLE == 0 || is_ending;
+            if own & HAS_OBEYED != 0 && (!is_final || raised & HAS_NOT_OBEYED == 0) {
                 self.obey()
-            } else if raised & IS_FINAL != 0 || raised & IS_RESTARTABLE == 0 {
+            } else if is_ending {
+                self.fail(self.cause.clone().filter(|_| own & HAS_OBEYED != 0))
+            } else if is_final {
                 // In the loop, a fault of the same moment would not have ended the job.
                 let is_outweighed = |it: &mut Reason| raised & IS_RESTARTABLE != 0 && !it.is_final();
                 self.cause.take_if(is_outweighed);
@@ -189,6 +196,8 @@ impl<'job> Keeper<'job> {
             (HAS_MET_FAULT, kind > Some(Kind::Purpose)),
             (HAS_MET_OUTAGE, kind == Some(Kind::Outage)),
             (HAS_OBEYED, has_obeyed),
+            (HAS_NOT_OBEYED, !has_obeyed),
+            (WAS_NOT_ASKED, signals::open_request().is_none()),
         ];
         self.post.finding = None;
         trouble.into_iter().for_each(|it| reason::note(&mut self.cause, it));
