@@ -35,7 +35,7 @@ impl Keeper<'_> {
         // A model that was asked to end may have stopped short.
         if !ending.success() || word(Word::IsAskedToEnd).load(Relaxed) != 0 {
             (self.hooks.finish_saving)();
-        } else if self.comm.rank() == 0 && ending::await_output() {
+        } else if ending::await_output() {
             (self.hooks.finish_run)();
         }
         ending::pass_on(ending)
@@ -48,7 +48,7 @@ impl Keeper<'_> {
         ending.is_some_and(|(ending, (signal, _))| ending.signal().is_none_or(|it| it == signal.as_raw()))
     }
 
-    /// Leaves the job as the model has. If others were not asked to end, a spare takes this one's place.
+    /// Leaves the job as the model has.
     pub fn obey(&mut self) -> ! {
         let ending = self.post.model.as_ref().and_then(|it| it.ending).expect("the model has obeyed");
         (self.hooks.finish_saving)();
