@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import dis
 import sys
+import traceback
 from array import ArrayType
 from collections.abc import Callable, Iterator
 from types import FrameType
@@ -24,6 +25,7 @@ _types: dict[str, Any] = {}
 _orders: dict[str, bool] = {}
 # The address and the size of each array that a variable of its name held when it was protected.
 _variables: dict[str, tuple[int, int]] = {}
+_FAULTS = (MPI.ERR_PROC_FAILED, MPI.ERR_REVOKED)
 
 
 def _check(code: int) -> None:
@@ -31,31 +33,30 @@ def _check(code: int) -> None:
         raise MPI.Exception(code)
 
 
-def run_resilient(model: Callable[[], T]) -> T:
-    """Calls `model` until it has returned on every rank, and gives its result.
+# This process becomes the keeper, and starts the script again. There the call returns at once.
+_check(_library.MPIX_Enter_keeper())
 
-    A fault raises MPI.Exception in it, which it should let pass. Any other exception ends the loop on every rank.
+
+def run_resilient(model: Callable[[], T]) -> T:
+    """Calls `model`, and gives its result once it has returned on every rank. After a fault the whole script starts again.
+
+    A fault may raise MPI.Exception in it first, which it should let pass. Any other exception ends the job.
     """
     results: list[T] = []
-    errors: list[BaseException] = []
 
     def run_pass(_context: int | None) -> int:
-        errors.clear()
         try:
-            results[:] = [model()]
+            results.append(model())
         except BaseException as error:
-            errors.append(error)
-        _owners.clear()
-        _types.clear()
-        _orders.clear()
-        _variables.clear()
-        return MPI.ERR_OTHER if errors else MPI.SUCCESS
+            if not (isinstance(error, MPI.Exception) and error.error_class in _FAULTS):
+                traceback.print_exc()
+                sys.stdout.flush()
+                sys.stderr.flush()
+            return MPI.ERR_OTHER
+        return MPI.SUCCESS
 
-    function = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass)
-    # A function that is its own context is never left by a jump.
-    code = _library.MPIX_Run_resilient(function, function)
-    if code != MPI.SUCCESS:
-        raise MPI.Exception(code) from next(iter(errors), None)
+    _check(_library.MPIX_Run_resilient(ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass), None))
+    _owners.clear()
     return results[0]
 
 
