@@ -62,6 +62,10 @@ pub struct Setup {
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub spares: u32,
 
+    /// Check with no fault that a resilient model protects all its state: start it again from each of its first two commits
+    #[arg(long)]
+    pub rehearse: bool,
+
     /// Inject a fault, such as kill:rank=3@2s; may be repeated
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<Fault>,
@@ -131,6 +135,7 @@ impl From<Cluster> for Setup {
             loss_ppm: None,
             packets: None,
             spares: 0,
+            rehearse: false,
             faults: Vec::new(),
             outputs: Outputs::default(),
             joining: Joining::default(),
@@ -156,6 +161,11 @@ pub fn run(Options { command, setup }: Options) -> Result<u8> {
     start(setup, Program::sole(command))
 }
 
+/// What `--rehearse` tells the ranks.
+pub fn rehearsal() -> (OsString, OsString) {
+    ("SHOAL_PROOF".into(), "rehearse".into())
+}
+
 /// Tells the user that the job will not be quite as they asked.
 pub fn warn(text: impl Display) {
     // In one write, since several launchers may share the stream. If it fails there is nowhere to say so.
@@ -171,6 +181,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         loss_ppm,
         packets,
         spares,
+        rehearse,
         faults,
         outputs,
         joining,
@@ -198,6 +209,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         ));
     }
     let mut environment = outputs.environment()?;
+    environment.extend(rehearse.then(rehearsal));
     let respawns = if joining.respawn { settings.vacancies } else { 0 };
     environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));

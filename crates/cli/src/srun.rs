@@ -81,6 +81,7 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     let mut srun = Command::new("srun");
     // The tasks bind themselves.
     srun.arg("--cpu-bind=none").envs(setup.outputs.environment()?).envs(joining::environment(&settings, 0));
+    srun.envs(setup.rehearse.then(crate::run::rehearsal));
     if let (Some(tasks), Some(each)) = (tasks, ranks_per_node) {
         srun.args([format!("--ntasks-per-node={each}"), format!("--nodes={}", tasks.div_ceil(each))]);
         // By itself that is only a maximum. But a plane that is larger than a node's processors can exceed it.

@@ -40,6 +40,11 @@ impl<'job> Communicator<'job> {
             self.raw.start_on_own_memory(Action::vector_coll(Flow::AllToAll, Some(inputs), outputs));
         Shipment { job: self.job, request, spaces }
     }
+
+    /// Starts a [`barrier`](Self::barrier), which is a shipment of nothing.
+    pub fn start_barrier(&self) -> Shipment<'job> {
+        Shipment { job: self.job, request: self.raw.start_on_own_memory(Action::BARRIER), spaces: Vec::new() }
+    }
 }
 
 impl<B: Bytes> Shipment<'_, B> {

@@ -50,6 +50,8 @@ pub struct Settings {
     pub ports: Option<RangeInclusive<u16>>,
     /// `SHOAL_PROGRAM`
     pub program: Option<usize>,
+    /// `SHOAL_PROOF`
+    pub proving: Proving,
     /// `SHOAL_RACK`
     pub rack: Option<String>,
     /// `SHOAL_REPORT`
@@ -313,6 +315,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| text.parse().ok().map(|number| settings.program = Some(number)),
     },
     Setting {
+        name: "SHOAL_PROOF",
+        takes: "on, off or rehearse",
+        default: "on",
+        about: "Whether each recovery in the resilient loop is checked, so that state which the model has not protected is an error. `rehearse` also makes that check after the first two commits, with no fault. `--rehearse` sets it.",
+        apply: |settings, text| Proving::parse(text).map(|proving| settings.proving = proving),
+    },
+    Setting {
         name: "SHOAL_RACK",
         takes: "a name of up to 255 bytes",
         default: "the node's switches in Slurm's topology, or else unknown",
@@ -424,6 +433,7 @@ impl Default for Settings {
             outage_deadline: shoal_agent::OUTAGE_DEADLINE,
             ports: None,
             program: None,
+            proving: Proving::On,
             rack: None,
             report: None,
             resume: Resume::Off,
@@ -437,6 +447,27 @@ impl Default for Settings {
             transport: Transport::Auto(None),
             vacancies: 64,
             warnings: Vec::new(),
+        }
+    }
+}
+
+/// When the resilient loop checks that a model has protected all its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proving {
+    /// Never.
+    Off,
+    /// After each fault.
+    On,
+    /// Also early in the run, which finds forgotten state before a fault does. It is not the default, since it starts the model
+    /// twice more and repeats two intervals, with their output. Use it after each change of a model. See journal/proof-of-recovery.md.
+    Rehearse,
+}
+
+impl Proving {
+    fn parse(text: &str) -> Option<Self> {
+        match &*text.to_ascii_lowercase() {
+            "rehearse" => Some(Self::Rehearse),
+            _ => switch(text).map(|on| if on { Self::On } else { Self::Off }),
         }
     }
 }
