@@ -156,16 +156,11 @@ impl<H: Handle, T> Table<H, T> {
         unsafe { &mut *slot.object.get() }.take()
     }
 
-    /// All live handles, except those in `older`.
-    pub fn handles_but(&self, older: &[H]) -> Vec<H> {
+    /// All live handles.
+    pub fn handles(&self) -> Vec<H> {
         let slots = self.chunks.iter().filter_map(OnceLock::get).flatten();
         let live = slots.map(|slot| slot.handle.load(Ordering::Relaxed)).filter(|&bits| bits != VACANT);
-        let is_newer = |handle: &H| older.iter().all(|other| other.bits() != handle.bits());
-        live.map(|bits| H::from_bits(bits as usize)).filter(is_newer).collect()
-    }
-
-    pub fn remove_all_but(&self, older: &[H]) -> Vec<T> {
-        self.handles_but(older).into_iter().flat_map(|handle| self.remove(handle)).collect()
+        live.map(|bits| H::from_bits(bits as usize)).collect()
     }
 
     /// The live handle whose lowest bits are `index`, or else one that stands for nothing.

@@ -6,7 +6,6 @@ mod transfers;
 
 use std::io;
 use std::path::Path;
-use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 

@@ -116,7 +116,7 @@ fn check_at_rest() -> Result {
     if request::is_any_active() {
         fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
     }
-    if !MESSAGES.handles_but(&[]).is_empty() {
+    if !MESSAGES.handles().is_empty() {
         fail!(
             ERR_PENDING,
             "a message has been sent and not received, but only matched by a probe; receive it first"

@@ -69,21 +69,6 @@ impl Berth {
     }
 }
 
-/// What the process had attached when the resilient loop began.
-pub struct Attachment(Option<Arc<Attached>>);
-
-impl Attachment {
-    pub fn now() -> Self {
-        Self(PROCESS.get())
-    }
-
-    /// Attaches that again, with none of a failed pass's sends or their errors.
-    pub fn restore(&self) {
-        *PROCESS.lock() =
-            self.0.as_deref().map(|old| Arc::new(Attached { buffer: old.buffer.emptied(), ..*old }));
-    }
-}
-
 pub fn bsend(
     buffer: Address,
     count: Count,

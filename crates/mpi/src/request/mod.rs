@@ -182,7 +182,7 @@ pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
 
 pub fn is_any_active() -> bool {
     let is_active = |handle| REQUESTS.inspect(handle, |pending| pending.raw.is_some()).is_ok_and(|it| it);
-    REQUESTS.handles_but(&[]).into_iter().any(is_active)
+    REQUESTS.handles().into_iter().any(is_active)
 }
 
 /// The one handle of all requests that were done as soon as they started, as most short sends are.

@@ -44,7 +44,7 @@ pub fn note_new(window: &Window) {
 
 /// For an array that has been restored. Returns the windows in which it may lie.
 pub fn note_restore(array: &Region) -> Result<u64> {
-    let (windows, collectives) = (WINDOWS.handles_but(&[]), init::get()?.collectives_called());
+    let (windows, collectives) = (WINDOWS.handles(), init::get()?.collectives_called());
     *lock(&WATCH) =
         (!windows.is_empty()).then_some(Watch { collectives, senders: BTreeSet::new(), fenced_windows: 0 });
     IS_WATCHING.store(!windows.is_empty(), Relaxed);

@@ -4,7 +4,7 @@ use std::slice;
 use std::sync::{Arc, OnceLock};
 
 use shoal_engine::Outcome;
-use shoal_os::{Operation, RaceFreedom};
+use shoal_os::Operation;
 use shoal_plan::{Collective, Flow, Layout, Rank};
 
 use super::arguments::{Arguments, check_envelope};
