@@ -4,13 +4,13 @@
 
 use shoal_wire::{CommId, RangeSet, Signature};
 
-use super::cluster::{Cluster, State};
-use super::{COMM, waiting_for};
 use crate::control::{
     Age, CommKey, FailureLog, OpenCall, Report, StallQuery, Topic, Waits, decode, encode, ring_neighbours,
 };
 use crate::limits::DATAGRAM_BYTES;
 use crate::packet::{Body, Packet, Route};
+use crate::tests::cluster::{Cluster, State};
+use crate::tests::{COMM, waiting_for};
 use crate::{Agent, AgentConfig, Newcomer};
 
 const NODES: usize = 1000;

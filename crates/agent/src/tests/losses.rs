@@ -2,9 +2,9 @@
 
 use fastrand::Rng;
 
-use super::cluster::Cluster;
-use super::entering;
 use crate::control::Purpose;
+use crate::tests::cluster::Cluster;
+use crate::tests::entering;
 
 const NODES: usize = 1000;
 

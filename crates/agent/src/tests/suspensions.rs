@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::cluster::{Cluster, Site, State};
+use crate::tests::cluster::{Cluster, Site, State};
 
 /// Node 0 resumes after `length_s`, and each other so many tenths of a second later. A tenth of all packets is lost.
 /// Returns whether anybody was taken for silent.
