@@ -90,6 +90,9 @@ impl Checkpoints<'_> {
             None => {}
         }
         self.arrays.restored.insert(name.into());
+        if let Some(proof) = &mut self.proof {
+            proof.note_array(name, self.arrays.types.get(name).map(String::as_str), region);
+        }
         Ok(())
     }
 
@@ -113,6 +116,9 @@ impl Checkpoints<'_> {
     /// For a restored name that now stands for `region`. An array that was saved empty, and is first named with elements, is a new one.
     /// But if an earlier job has only ever named it empty, the two jobs differ in its size.
     pub fn check_move(&mut self, name: &str, region: &Region) -> Result {
+        if let Some(proof) = &mut self.proof {
+            proof.note_place(name, region);
+        }
         let is_first = self.arrays.unnamed.remove(name);
         if region.is_empty() {
             return Ok(());

@@ -14,6 +14,7 @@ use crate::image::Label;
 use crate::ledger::{Progress, Record};
 use crate::memory::{Inventory, Memory};
 use crate::partners::Partners;
+use crate::proof::Proof;
 use crate::saver::{Demand, Saver};
 use crate::windows::WindowUse;
 use crate::{announce, first_rank, program};
@@ -38,6 +39,7 @@ pub struct Checkpoints<'job> {
     pub(crate) memory: Memory<'job>,
     pub(crate) saver: Option<Saver>,
     pub(crate) arrays: Arrays,
+    pub(crate) proof: Option<Proof<'job>>,
     /// How many messages this rank has sent for the loop's own start.
     own_messages: i64,
     rack: Option<String>,
@@ -59,6 +61,7 @@ impl<'job> Checkpoints<'job> {
             memory: Memory::open()?,
             saver: Saver::new(&settings, run)?,
             arrays: Arrays::default(),
+            proof: None,
             own_messages: 0,
             rack: settings.rack_or_switches(),
             lost_output: None,
@@ -80,6 +83,7 @@ impl<'job> Checkpoints<'job> {
             if regions.len() < arrays.len() {
                 fail!(Misuse, "two arrays have the same name");
             }
+            self.before_commit(&regions)?;
             self.commit_regions(&regions)
         })
     }
@@ -93,6 +97,7 @@ impl<'job> Checkpoints<'job> {
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
+        self.prove(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
         let label = Label { number: self.latest.number + 1, ..self.latest };
         if let Some(saver) = &mut self.saver {
             saver.plan(&self.comm, label)?;
@@ -104,6 +109,7 @@ impl<'job> Checkpoints<'job> {
         if let Some(saver) = &mut self.saver {
             saver.write_if_pending(label, &image)?;
         }
+        self.prove(|proof| proof.leave_commit(label, regions))?;
         self.memory.add(&self.comm, &self.partners, image)
     }
 
@@ -229,6 +235,7 @@ impl<'job> Checkpoints<'job> {
         self.check_all_restored()?;
         self.sync_output()?;
         self.confirm(Occasion::End)?;
+        self.prove(Proof::meet_at_end)?;
         let image = self.memory.image(self.latest.number, self.comm.rank());
         self.saver.as_mut().map_or(Ok(()), |saver| saver.end_pass(&self.comm, self.latest, image))
     }
@@ -254,6 +261,7 @@ impl<'job> Checkpoints<'job> {
         if let Some(saver) = &mut self.saver {
             saver.begin_pass(&self.comm, number)?;
         }
+        self.proof = Proof::begin(&self.comm, self.memory.image(number, self.comm.rank()))?;
         // Later numbers will be used again, so no rank may still have an image of one.
         self.comm.barrier()?;
         self.own_messages = self.comm.backlog().sent - sent;

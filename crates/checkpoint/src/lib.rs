@@ -38,6 +38,7 @@ mod limits;
 mod memory;
 mod partners;
 mod program;
+mod proof;
 mod rescue;
 mod resilient;
 mod run;
@@ -49,6 +50,7 @@ pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result};
 pub use crate::keeping::{enter_keeper, enter_keeper_late};
+pub use crate::proof::{is_watching, note_race};
 pub use crate::resilient::{enter_loop, run_resilient};
 pub use crate::windows::{Moments, WindowUse};
 

@@ -16,6 +16,7 @@ use crate::comm;
 use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
+use crate::ft::watch;
 use crate::rma::young_windows;
 
 static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
@@ -38,6 +39,26 @@ pub struct Entry {
 impl Entry {
     pub const PLAIN: Self =
         Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
+
+    /// Whether it begins to communicate. Every step of a model makes one such call.
+    #[inline(always)]
+    fn communicates(&self) -> bool {
+        self.collective
+            || self.name.starts_with("MPI_Send")
+            || self.name.starts_with("MPI_Isend")
+            || self.name.starts_with("MPI_Recv")
+            || self.name.starts_with("MPI_Irecv")
+            || matches!(self.name, "MPI_Start" | "MPI_Startall" | "MPI_Win_fence")
+    }
+
+    /// Whether its result can depend on which rank is first.
+    #[inline(always)]
+    fn races(&self) -> bool {
+        matches!(self.name, "MPI_Waitany" | "MPI_Waitsome" | "MPI_Iprobe" | "MPI_Improbe")
+            || matches!(self.name, "MPI_Test" | "MPI_Testany" | "MPI_Testsome" | "MPI_Testall")
+            || self.name.starts_with("MPI_Win_create")
+            || self.name.starts_with("MPI_Win_allocate")
+    }
 
     /// Whether it may show how far another rank has got, other than as a receive or a blocking collective of its whole communicator.
     #[inline(always)]
@@ -106,6 +127,12 @@ fn admit(entry: &Entry, owner: Owner) -> Result {
         young_windows::note_news();
     } else if entry.as_missed().is_some() {
         young_windows::note_collective(owner);
+    }
+    if entry.races() {
+        shoal_checkpoint::note_race();
+    }
+    if entry.communicates() && shoal_checkpoint::is_watching() {
+        watch::before_call()?;
     }
     Ok(())
 }

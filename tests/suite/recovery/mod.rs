@@ -7,6 +7,7 @@ pub mod long {
     mod joining;
     mod mishaps;
     mod moved_arrays;
+    mod proof;
     mod resilient_loop;
     mod rollback;
     mod saving;

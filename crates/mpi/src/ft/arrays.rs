@@ -96,6 +96,15 @@ impl Protected {
         self.places.iter().map(find).collect()
     }
 
+    /// The array of that name, if it can be read. The program may have freed it since the last commit.
+    pub fn find(&self, name: &str) -> Option<Region> {
+        Some(self.places.get(name)?.array(name).ok()?.region).filter(is_mapped)
+    }
+
+    pub fn is_any_in_a_window(&self) -> bool {
+        rma::restores::may_any_hold(self.places.keys().filter_map(|name| self.find(name)))
+    }
+
     /// Whether a second use of `name` is surely for a second array, since the model has done nothing after the first.
     fn is_taken(&self, name: &str, region: &Region) -> bool {
         let is_elsewhere = |(first, _): &(Region, _)| !first.is_empty() && first.span() != region.span();
@@ -106,6 +115,7 @@ impl Protected {
 
     fn put(&mut self, checkpoints: &mut Checkpoints, name: String, place: Place) -> Result {
         let Array { region, element } = place.array(&name)?;
+        super::watch::note_thread();
         if self.is_taken(&name, &region) {
             fail!(
                 ERR_ARG,

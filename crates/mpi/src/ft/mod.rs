@@ -3,6 +3,7 @@
 pub(crate) mod arrays;
 pub(crate) mod keeping;
 pub(crate) mod resilient;
+pub(crate) mod watch;
 
 use std::cell::Cell;
 use std::ffi::c_int;

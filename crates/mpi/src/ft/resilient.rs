@@ -96,12 +96,23 @@ pub(super) fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut Protecte
     result
 }
 
+/// Like [`in_pass`], but it does nothing if a call is at work on the pass already, or none is running.
+pub(super) fn if_pass_is_free(work: impl FnOnce(&mut Checkpoints<'static>, &Protected) -> Result) -> Result {
+    match PASS.try_lock().as_deref_mut() {
+        Ok(Some(pass)) => work(&mut pass.checkpoints, &pass.arrays),
+        _ => Ok(()),
+    }
+}
+
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
         rma::restores::take_accesses(&mut checkpoints.window_use);
         let mut commit = || -> Result {
             let regions = arrays.regions()?;
             check_at_rest()?;
+            if !arrays.is_any_in_a_window() {
+                checkpoints.before_commit(&regions)?;
+            }
             Ok(checkpoints.commit_regions(&regions)?)
         };
         commit().map_err(|error| match error.failure() {

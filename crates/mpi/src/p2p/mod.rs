@@ -200,5 +200,9 @@ pub fn wanted_tag(tag: c_int) -> Result<Option<Tag>> {
 
 #[inline]
 pub fn wanted_source(comm: &Communicator, from: c_int) -> Result<Option<Rank>> {
-    (from != ANY_SOURCE).then(|| comm.peer(from, ERR_RANK)).transpose()
+    if from == ANY_SOURCE {
+        shoal_checkpoint::note_race();
+        return Ok(None);
+    }
+    comm.peer(from, ERR_RANK).map(Some)
 }

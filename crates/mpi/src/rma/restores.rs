@@ -42,23 +42,32 @@ pub fn note_new(window: &Window) {
     young_windows::add(bit_of(window), window.raw.comm().size());
 }
 
+fn may_hold(Window { raw, .. }: &Window, array: &Region) -> bool {
+    let overlaps = |part: &Region| {
+        array.is_scattered()
+            || array.address() < part.address() + part.len() && part.address() < array.address() + array.len()
+    };
+    !array.is_empty()
+        && (raw.flavour() == Flavour::Dynamic
+            || raw.mapped(raw.comm().rank()).is_some_and(|part| !part.is_empty() && overlaps(part)))
+}
+
+/// Whether one of the arrays may lie in a window.
+pub fn may_any_hold(mut arrays: impl Iterator<Item = Region>) -> bool {
+    let windows = WINDOWS.handles();
+    let holds = |window, array: &Region| WINDOWS.inspect(window, |it| may_hold(it, array)).is_ok_and(|it| it);
+    !windows.is_empty() && arrays.any(|array| windows.iter().any(|&window| holds(window, &array)))
+}
+
 /// For an array that has been restored. Returns the windows in which it may lie.
 pub fn note_restore(array: &Region) -> Result<u64> {
     let (windows, collectives) = (WINDOWS.handles(), init::get()?.collectives_called());
     *lock(&WATCH) =
         (!windows.is_empty()).then_some(Watch { collectives, senders: BTreeSet::new(), fenced_windows: 0 });
     IS_WATCHING.store(!windows.is_empty(), Relaxed);
-    let overlaps = |part: &Region| {
-        array.is_scattered()
-            || array.address() < part.address() + part.len() && part.address() < array.address() + array.len()
-    };
-    let may_hold = |Window { raw, .. }: &Window| {
-        raw.flavour() == Flavour::Dynamic
-            || raw.mapped(raw.comm().rank()).is_some_and(|part| !part.is_empty() && overlaps(part))
-    };
     young_windows::note_protect();
     let bit = |window: &Window| {
-        let bit = if !array.is_empty() && may_hold(window) { bit_of(window) } else { 0 };
+        let bit = if may_hold(window, array) { bit_of(window) } else { 0 };
         young_windows::note_restore(bit, window.raw.comm().rank());
         bit
     };

@@ -48,6 +48,11 @@ impl<'job> Communicator<'job> {
 }
 
 impl<B: Bytes> Shipment<'_, B> {
+    /// Makes some progress, and says whether [`wait`](Self::wait) would return at once.
+    pub fn is_complete(&self) -> bool {
+        self.job.are_complete(std::iter::once(self.request))
+    }
+
     /// Waits for the end, and gives the blocks that were received, in the order in which they were listed.
     pub fn wait(mut self) -> Result<Vec<B>> {
         let request = std::mem::replace(&mut self.request, raw::Request::DONE);

@@ -1,0 +1,49 @@
+//! The bounds of the proof. journal/proof-of-recovery.md says how they were chosen.
+
+use std::time::Duration;
+
+/// An array of up to so many bytes may be a counter, and its changing by itself does not make a model erratic.
+pub const SMALL_BYTES: usize = 128;
+
+/// A rank watches so many counters at most.
+pub const COUNTERS: usize = 3;
+
+/// After so many changes of a counter, a whole step lies between two of them.
+pub const ENOUGH_CHANGES: u64 = 2;
+
+/// Reals that differ by so many units in the last place, on average, differ only by rounding.
+pub const ROUNDING_ULPS: u64 = 64;
+
+/// A model is refused once so many fresh passes agree with each other, and not with the record.
+pub const AGREEING_PASSES: u32 = 3;
+
+/// The same if threads or wildcards can change the order of its work, so that passes may agree by chance.
+pub const AGREEING_PASSES_IN_A_RACE: u32 = 6;
+
+/// In a repeated pass, each of the first calls waits for a random time, so that messages come in another order.
+pub const SHAKEN_CALLS: u32 = 200;
+pub const LONGEST_SHAKE: Duration = Duration::from_millis(2);
+
+/// One repeated pass waits until a clock that counts seconds has moved.
+pub const COARSE_TICK: Duration = Duration::from_millis(1100);
+
+/// A rank that wants all to start again waits so long for them to be ready, before it steps on and asks at each call.
+pub const READY_WAIT: Duration = Duration::from_millis(100);
+pub const READY_POLL: Duration = Duration::from_micros(100);
+
+/// `--rehearse` covers so many intervals. The first may begin at step 0, where a model has nothing to forget.
+pub const REHEARSALS: u32 = 2;
+
+/// Recording may take one part in so many of a run's time.
+pub const TIME_SHARE: u32 = 200;
+
+/// And so much more in each pass, so that its first intervals have records even if they are short.
+pub const GRACE: Duration = Duration::from_millis(10);
+
+/// What recording is reckoned to cost. A clock would cost as much again, and count the time that others have the core.
+pub const CALL_COST: Duration = Duration::from_nanos(500);
+pub const LOOK_COST: Duration = Duration::from_micros(5);
+pub const BYTES_IN_A_NANOSECOND: usize = 4;
+
+/// A record is worth beginning if there is time for so many calls, beside its first looks.
+pub const LEAST_CALLS: u32 = 64;

@@ -1,0 +1,388 @@
+//! Proving that a pass which starts from a checkpoint computes what the pass that made it went on to compute.
+//! docs/design/proof.md has the protocol.
+//!
+//! After a commit, each rank *looks* at its protected arrays now and then, and leaves a *record* of their digests with
+//! its keeper. A fresh pass from that checkpoint looks at the same moments. If it sees something else, and further fresh
+//! passes see the same as it, the model has state that it has not protected.
+//!
+//! A fault that comes too early for a record is followed by a *rehearsal*: all start again on purpose after the next commit.
+//! Nothing from before the latest commit is ever repeated.
+
+mod budget;
+mod check;
+mod counters;
+mod digest;
+mod limits;
+mod record;
+mod verdict;
+mod watch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use shoal::init::settings::{Proving, Settings};
+use shoal::{Communicator, InPlace, Operation, Shipment, link};
+use shoal_os::Region;
+
+use self::budget::Budget;
+use self::check::Check;
+use self::counters::{Counter, Find};
+use self::digest::{Contents, Digest};
+use self::limits::{REHEARSALS, SMALL_BYTES};
+use self::record::{Head, Lessons, Look, Moment, Record, Records, Rehearsal};
+use self::verdict::{Verdict, first_of};
+pub use self::watch::{is_watching, note_race};
+use crate::checkpoints::Checkpoints;
+use crate::error::{Error, ErrorKind, Result};
+use crate::image::{Image, Label};
+use crate::{announce, first_rank};
+
+/// One rank's part in the proof, during one pass.
+pub(crate) struct Proof<'job> {
+    /// A communicator of its own, since ranks say that they are ready at no fixed place among their other calls.
+    comm: Communicator<'job>,
+    is_rehearsal_asked: bool,
+    records: Records,
+    lessons: Lessons,
+    budget: Budget,
+    stage: Stage,
+    /// The same on all ranks: the rehearsal that is under way or being checked, and the one that the next commit begins.
+    rehearsal: Option<Rehearsal>,
+    due: Option<Rehearsal>,
+    /// Whether this rank has said that all may start again. It ends once all have said so.
+    readiness: Option<Shipment<'job>>,
+    /// How many fresh passes have been held to the record before this one.
+    earlier_passes: u32,
+    /// The program's calls since the pass began or last committed, while it has been watched.
+    calls: u32,
+    /// The checkpoint that was last committed or restored.
+    number: u64,
+    arrays: Known,
+    counters: Vec<Counter>,
+    scratch: Vec<u8>,
+}
+
+enum Stage {
+    Idle,
+    Recording {
+        has_enough: bool,
+    },
+    Checking(Box<Check>),
+    /// This commit has the same state as the checkpoint, as in a model that commits at the top of its loop.
+    Recommitting(Box<Check>),
+}
+
+/// What is known of the protected arrays.
+#[derive(Default)]
+struct Known {
+    contents: BTreeMap<String, Contents>,
+    /// The small ones, as they were last committed or restored.
+    small: BTreeMap<String, Vec<u8>>,
+    spans: BTreeMap<String, Range<usize>>,
+    moved: BTreeSet<String>,
+}
+
+fn shelf_error(cause: std::io::Error) -> Error {
+    Error::Final(ErrorKind::Io, format!("the keeper cannot hold what proves a recovery: {cause}"))
+}
+
+fn is_small(region: &Region) -> bool {
+    (1..=SMALL_BYTES).contains(&region.len())
+}
+
+impl<'job> Checkpoints<'job> {
+    pub(crate) fn prove(&mut self, work: impl FnOnce(&mut Proof<'job>) -> Result) -> Result {
+        self.proof.as_mut().map_or(Ok(()), work)
+    }
+
+    /// For a binding, before each call that communicates, while [`is_watching`] holds. `find` gives a protected array by its name,
+    /// if that can be read. `is_quiet` says whether only this thread can be writing to the arrays.
+    pub fn before_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+        self.prove(|proof| proof.before_call(find, is_quiet))
+    }
+
+    /// For a binding, before [`commit_regions`](Self::commit_regions), unless another rank may still be writing to those.
+    pub fn before_commit(&mut self, regions: &BTreeMap<String, Region>) -> Result {
+        self.prove(|proof| proof.enter_commit(&|name| regions.get(name).cloned()))
+    }
+}
+
+impl<'job> Proof<'job> {
+    /// For a pass that starts from `image`, if any. All ranks call it, and all get `None` if nothing is to be proved.
+    pub fn begin(comm: &Communicator<'job>, image: Option<&Image>) -> Result<Option<Self>> {
+        let proving = Settings::from_env().map_or(Proving::On, |settings| settings.proving);
+        let mut lessons = Lessons::load().map_err(shelf_error)?;
+        let records = Records::open().map_err(shelf_error)?;
+        let record = image.map_or(Ok(None), |it| records.find(it.header.label)).map_err(shelf_error)?;
+        let trial =
+            lessons.trial.as_ref().filter(|it| record.as_ref().is_some_and(|r| r.head.origin == it.origin));
+        let is_off = proving == Proving::Off || lessons.is_erratic && lessons.has_warned;
+        let flags = [is_off, proving == Proving::Rehearse].map(u32::from);
+        let mut most = [flags[0], flags[1], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
+        comm.allreduce(InPlace, &mut most, Operation::Max)?;
+        let [0, is_asked, rehearsals, earlier_passes] = most else { return Ok(None) };
+        lessons.rehearsals = rehearsals;
+
+        let mut proof = Self {
+            comm: comm.duplicate()?,
+            is_rehearsal_asked: is_asked == 1,
+            records,
+            lessons,
+            budget: Budget::new(),
+            stage: Stage::Idle,
+            rehearsal: None,
+            due: None,
+            readiness: None,
+            earlier_passes,
+            calls: 0,
+            number: image.map_or(0, Image::number),
+            arrays: Known::default(),
+            counters: Vec::new(),
+            scratch: Vec::new(),
+        };
+        // A job that resumes has no record, and its user expects no step to be repeated.
+        if let Some(image) = image.filter(|_| link::pass() > 0) {
+            proof.begin_check(record.unwrap_or_default(), image)?;
+        }
+        Ok(Some(proof))
+    }
+
+    fn begin_check(&mut self, record: Record, image: &Image) -> Result {
+        self.rehearsal = first_of(&self.comm, record.head.rehearsal)?;
+        if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
+            self.say(&format!("starting again from checkpoint {}, {cause}", self.number));
+        }
+        self.counters = record.head.counters.clone();
+        let committed = image.header.arrays.iter().filter_map(|(name, _)| {
+            let bytes = image.array(name)?;
+            let digest =
+                shoal_os::scope(|it| Digest::of(&it.borrow(bytes), Contents::Integers, &mut self.scratch));
+            Some((name.clone(), digest))
+        });
+        self.stage = Stage::Checking(Box::new(Check::new(record, committed.collect())));
+        watch::set(true);
+        self.get_ready_if_done()
+    }
+
+    /// For an array that has been restored, or has kept its first value.
+    pub fn note_array(&mut self, name: &str, element: Option<&str>, region: &Region) {
+        self.arrays.contents.insert(name.into(), Contents::of(element));
+        self.arrays.small.extend(is_small(region).then(|| (name.into(), region.to_vec(0, region.len()))));
+        self.note_place(name, region);
+    }
+
+    /// For an array that has been named again.
+    pub fn note_place(&mut self, name: &str, region: &Region) {
+        self.arrays.contents.entry(name.into()).or_insert(Contents::Bytes);
+        if !region.is_empty()
+            && self.arrays.spans.insert(name.into(), region.span()).is_some_and(|it| it != region.span())
+        {
+            self.arrays.moved.insert(name.into());
+        }
+    }
+
+    fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {
+        let digest = |(name, &contents): (&String, _)| {
+            Some((name.clone(), Digest::of(&find(name)?, contents, &mut self.scratch)))
+        };
+        self.arrays.contents.iter().filter_map(digest).collect()
+    }
+
+    /// Adds a look to the record, if there is time for it.
+    fn record(&mut self, moment: Moment, find: Find) -> Result {
+        if self.rehearsal.is_none() && !self.budget.pay_for_look() {
+            self.stop();
+            return Ok(());
+        }
+        if let Stage::Recording { has_enough } = &mut self.stage {
+            *has_enough |= moment.is_enough();
+        }
+        let look = Look { moment, arrays: self.digests(find) };
+        self.records.add(&look).map_err(shelf_error)
+    }
+
+    fn stop(&mut self) {
+        self.stage = Stage::Idle;
+        watch::set(false);
+    }
+
+    /// For a commit that this rank enters, if no other can be writing to its arrays. The others may never come.
+    pub fn enter_commit(&mut self, find: Find) -> Result {
+        if matches!(self.stage, Stage::Recording { .. }) && self.rehearsal.is_none() {
+            self.record_commit(find)?;
+        }
+        Ok(())
+    }
+
+    fn record_commit(&mut self, find: Find) -> Result {
+        counters::read(&mut self.counters, find);
+        let changed = self.counters.iter().filter(|it| self.arrays.small.get(&it.name) != Some(&it.value));
+        self.record(Moment::Commit(changed.cloned().collect()), find)
+    }
+
+    /// For when all ranks are in a commit, and before it saves anything.
+    pub fn meet_in_commit(&mut self, find: Find) -> Result {
+        match std::mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Checking(mut check) => {
+                counters::read(&mut self.counters, find);
+                let digests = self.digests(find);
+                let has_stepped = check.has_stepped(&self.counters, &digests);
+                if self.comm.allreduce_one(u8::from(has_stepped), Operation::Max)? == 0 {
+                    self.stage = Stage::Recommitting(check);
+                    return Ok(());
+                }
+                if let Some(place) = check.reach_commit(&self.counters) {
+                    check.compare(place, digests);
+                }
+                self.judge(*check)
+            }
+            _ if self.rehearsal.is_some() => {
+                self.record_commit(find)?;
+                self.rehearse()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For a commit of `regions` that has become checkpoint `label`.
+    pub fn leave_commit(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Result {
+        (self.number, self.calls) = (label.number, 0);
+        if let Stage::Recommitting(mut check) = std::mem::replace(&mut self.stage, Stage::Idle) {
+            check.record.head.label = label;
+            self.records.begin(&check.record.head).map_err(shelf_error)?;
+            check.record.looks.iter().try_for_each(|look| self.records.add(look)).map_err(shelf_error)?;
+            self.stage = Stage::Checking(check);
+            return Ok(());
+        }
+        let small = regions.iter().filter(|(_, region)| is_small(region));
+        let small = small.map(|(name, region)| (name.clone(), region.to_vec(0, region.len()))).collect();
+        let before = std::mem::replace(&mut self.arrays.small, small);
+        let is_asked = self.is_rehearsal_asked && self.lessons.rehearsals < REHEARSALS;
+        self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
+        let has_time = self.budget.grant(label.number, regions.values().map(Region::len).sum());
+        if self.rehearsal.is_none() && (!has_time || self.lessons.is_erratic) {
+            self.stop();
+            return Ok(());
+        }
+        self.counters = counters::choose(&self.arrays.small, &before, |name| self.arrays.contents[name]);
+        self.stage = Stage::Recording { has_enough: false };
+        watch::set(!self.counters.is_empty());
+        let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
+        let head = Head { label, origin: label, rehearsal: self.rehearsal, counters, moved };
+        self.records.begin(&head).map_err(shelf_error)
+    }
+
+    /// For when the model has returned on all ranks.
+    pub fn meet_at_end(&mut self) -> Result {
+        watch::set(false);
+        match std::mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Checking(check) => self.judge(*check)?,
+            Stage::Recording { has_enough } if self.rehearsal == Some(Rehearsal::Asked) => {
+                if self.comm.allreduce_one(u8::from(has_enough), Operation::Max)? == 1 {
+                    self.rehearse()?;
+                }
+            }
+            _ => {}
+        }
+        // All that the model writes at its end would be written twice.
+        if let Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) = self.due.or(self.rehearsal) {
+            self.say(&format!(
+                "warning: the run has ended before the recovery from checkpoint {recovery} could be checked; see --rehearse"
+            ));
+        } else if self.is_rehearsal_asked && self.lessons.rehearsals == 0 {
+            self.say("warning: nothing was rehearsed, since no step followed a commit");
+        }
+        self.get_ready();
+        self.readiness.take().expect("this rank is ready").wait()?;
+        Ok(())
+    }
+
+    fn get_ready(&mut self) {
+        self.readiness.get_or_insert_with(|| self.comm.start_barrier());
+    }
+
+    /// Once a rank has reached all the looks of its record, any may have the pass repeated.
+    fn get_ready_if_done(&mut self) -> Result {
+        if let Stage::Checking(check) = &mut self.stage
+            && check.has_seen_all()
+            && self.readiness.is_none()
+        {
+            check.teach(&mut self.lessons);
+            self.lessons.store().map_err(shelf_error)?;
+            self.get_ready();
+        }
+        Ok(())
+    }
+
+    /// All ranks call it.
+    fn rehearse(&mut self) -> Result {
+        self.get_ready();
+        self.readiness.take().expect("this rank is ready").wait()?;
+        // A model that starts again would not know of the signal.
+        if first_rank(&self.comm, link::is_asked_to_end())?.is_none() {
+            self.start_rehearsal()
+        }
+        Ok(())
+    }
+
+    fn start_rehearsal(&self) -> ! {
+        link::start_again(&match self.rehearsal {
+            Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
+                format!("to check the recovery from checkpoint {recovery}")
+            }
+            _ => "as a rehearsal".into(),
+        })
+    }
+
+    fn repeat(&self) -> ! {
+        link::start_again("to see whether a difference from the first time has come by chance")
+    }
+
+    /// Ends a check. All ranks call it.
+    fn judge(&mut self, mut check: Check) -> Result {
+        watch::set(false);
+        check.record.head.moved.extend(self.arrays.moved.iter().cloned());
+        if self.readiness.is_none() {
+            check.teach(&mut self.lessons);
+            self.get_ready();
+        }
+        self.readiness.take().expect("this rank is ready").wait()?;
+        let names = self.arrays.contents.keys().cloned().collect();
+        let (verdict, warning) =
+            verdict::reach(&self.comm, &check, &mut self.lessons, &names, watch::is_race())?;
+        let rehearsal = self.rehearsal.take();
+        // After a fault in a rehearsal, its record may end early.
+        let is_complete = link::was_on_purpose();
+        if rehearsal == Some(Rehearsal::Asked) && is_complete && !matches!(verdict, Verdict::Repeat) {
+            self.lessons.rehearsals += 1;
+        }
+        self.lessons.store().map_err(shelf_error)?;
+        warning.iter().for_each(|text| self.say(text));
+        match (verdict, rehearsal) {
+            (Verdict::Refused(text), _) => return Err(Error::Final(ErrorKind::Checkpoint, text)),
+            (Verdict::Repeat, _) => {
+                self.comm.barrier()?;
+                self.repeat()
+            }
+            (Verdict::Proved, Some(Rehearsal::Asked)) if !self.lessons.is_erratic => {
+                self.say(&format!("the rehearsal from checkpoint {} has found nothing forgotten", self.number))
+            }
+            (Verdict::Proved, _) => {}
+            (Verdict::Open, Some(Rehearsal::Whole(_) | Rehearsal::Asked)) if is_complete => self.say(&format!(
+                "warning: the rehearsal from checkpoint {} could compare nothing; protect the step's number, as an integer",
+                self.number
+            )),
+            (Verdict::Open, Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery))) => {
+                self.due = Some(Rehearsal::Whole(recovery))
+            }
+            (Verdict::Open, _) => self.due = Some(Rehearsal::Short(self.number)),
+        }
+        Ok(())
+    }
+
+    fn say(&self, text: &str) {
+        if self.comm.rank() == 0 {
+            announce(format_args!("{text}"));
+        }
+    }
+}

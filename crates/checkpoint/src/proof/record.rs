@@ -1,0 +1,167 @@
+//! What the proof leaves on the keeper's shelf, for later passes.
+//!
+//! A process may be killed at any instruction. So a record only grows, and an entry that is cut short does not decode.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use serde::{Deserialize, Serialize};
+use shoal::link::shelf;
+
+use super::counters::Counter;
+use super::digest::Digest;
+use super::limits::ENOUGH_CHANGES;
+use crate::image::Label;
+
+/// When a rank has looked at its arrays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    /// At the first call after these counters had changed.
+    Call(Vec<Counter>),
+    /// At the next commit, by which these had changed.
+    Commit(Vec<Counter>),
+}
+
+impl Moment {
+    pub fn counters(&self) -> &[Counter] {
+        let (Self::Call(counters) | Self::Commit(counters)) = self;
+        counters
+    }
+
+    /// Greater for one that shows more.
+    pub fn depth(&self) -> u64 {
+        match self {
+            Self::Call(counters) => counters.iter().map(|it| it.changes).max().unwrap_or(0),
+            Self::Commit(_) => u64::MAX,
+        }
+    }
+
+    pub fn is_enough(&self) -> bool {
+        self.depth() >= ENOUGH_CHANGES
+    }
+}
+
+/// A rank's protected arrays at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Look {
+    pub moment: Moment,
+    pub arrays: BTreeMap<String, Digest>,
+}
+
+/// Why an interval is computed twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rehearsal {
+    /// Its first steps are, since nothing has proved the recovery from this checkpoint.
+    Short(u64),
+    /// All of it is, for the same reason.
+    Whole(u64),
+    /// All of it is, by `--rehearse`.
+    Asked,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    /// The checkpoint that the looks follow.
+    pub label: Label,
+    /// The same, unless a later pass has committed that state again.
+    pub origin: Label,
+    pub rehearsal: Option<Rehearsal>,
+    /// As they were at the commit.
+    pub counters: Vec<Counter>,
+    /// The arrays that the program has moved between commits. Until it names one again, it may be elsewhere.
+    pub moved: BTreeSet<String>,
+}
+
+/// What a pass has seen after a commit of its own.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub head: Head,
+    pub looks: Vec<Look>,
+}
+
+/// The fresh passes that have been held to one record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trial {
+    pub origin: Label,
+    pub passes: u32,
+    /// That of the first.
+    pub look: Look,
+}
+
+/// What the checks so far have shown.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lessons {
+    /// The arrays in which two fresh passes have differed, so that they prove nothing.
+    pub varying: BTreeSet<String>,
+    /// One of them is large, so no other proves anything either.
+    pub is_erratic: bool,
+    pub has_warned: bool,
+    pub rehearsals: u32,
+    pub trial: Option<Trial>,
+}
+
+const LESSONS: &str = "proof-lessons";
+
+fn contents(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("it is plain data")
+}
+
+impl Lessons {
+    pub fn load() -> io::Result<Self> {
+        let bytes = shelf::get(LESSONS)?.as_ref().map(contents).transpose()?.unwrap_or_default();
+        Ok(postcard::from_bytes(&bytes).unwrap_or_default())
+    }
+
+    pub fn store(&self) -> io::Result<()> {
+        shelf::make(LESSONS)?.write_all_at(&encode(self), 0)
+    }
+}
+
+/// The records of the two latest checkpoints, since a pass may start from either.
+pub struct Records {
+    files: [File; 2],
+    /// The file that is being written, and its length.
+    end: (usize, u64),
+}
+
+impl Records {
+    pub fn open() -> io::Result<Self> {
+        let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok);
+        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: (0, 0) })
+    }
+
+    pub fn find(&self, label: Label) -> io::Result<Option<Record>> {
+        let bytes = contents(&self.files[label.number as usize % 2])?;
+        let Ok((head, mut rest)) = postcard::take_from_bytes::<Head>(&bytes) else { return Ok(None) };
+        let mut looks = Vec::new();
+        while let Ok((look, after)) = postcard::take_from_bytes(rest) {
+            looks.push(look);
+            rest = after;
+        }
+        Ok((head.label == label).then_some(Record { head, looks }))
+    }
+
+    pub fn begin(&mut self, head: &Head) -> io::Result<()> {
+        self.end = (head.label.number as usize % 2, 0);
+        self.files[self.end.0].set_len(0)?;
+        self.append(head)
+    }
+
+    pub fn add(&mut self, look: &Look) -> io::Result<()> {
+        self.append(look)
+    }
+
+    fn append(&mut self, entry: &impl Serialize) -> io::Result<()> {
+        let bytes = encode(entry);
+        self.files[self.end.0].write_all_at(&bytes, self.end.1)?;
+        self.end.1 += bytes.len() as u64;
+        Ok(())
+    }
+}

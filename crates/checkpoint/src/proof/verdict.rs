@@ -1,0 +1,126 @@
+//! Putting the ranks' findings together.
+
+use std::collections::BTreeSet;
+
+use shoal::{Communicator, InPlace, Operation};
+
+use super::check::Check;
+use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE};
+use super::record::{Lessons, Rehearsal};
+use crate::error::Result;
+use crate::image::checksum;
+use crate::{first_rank, share};
+
+/// All ranks get the same.
+pub enum Verdict {
+    /// All that can be compared is the same.
+    Proved,
+    /// Too little has been compared.
+    Open,
+    /// Something differs, and more fresh passes must show whether that is by chance.
+    Repeat,
+    /// The model has forgotten something. The text says what differs.
+    Refused(String),
+}
+
+pub fn has_enough_passes(lessons: &Lessons, is_race: bool) -> bool {
+    let needed = if is_race { AGREEING_PASSES_IN_A_RACE } else { AGREEING_PASSES };
+    lessons.trial.as_ref().is_some_and(|it| it.passes >= needed)
+}
+
+fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| format!("`{name}`"))).join(", ")
+}
+
+/// Gives all ranks the `value` of the lowest that has one.
+pub fn first_of<T>(comm: &Communicator, value: Option<T>) -> Result<Option<T>>
+where
+    T: serde::Serialize + serde::de::DeserializeOwned,
+{
+    first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
+}
+
+/// An array that varies on one rank may be the same on another by chance.
+fn share_varying(comm: &Communicator, varying: &mut BTreeSet<String>, names: &BTreeSet<String>) -> Result {
+    let key = |name: &String| checksum(name.as_bytes());
+    let mut above = 0;
+    loop {
+        let own = varying.iter().map(key).filter(|&it| it > above).min().unwrap_or(u64::MAX);
+        above = comm.allreduce_one(own, Operation::Min)?;
+        if above == u64::MAX {
+            return Ok(());
+        }
+        varying.extend(names.iter().filter(|name| key(name) == above).cloned());
+    }
+}
+
+/// All ranks call it. Beside the verdict it returns a warning, if one is due.
+pub fn reach(
+    comm: &Communicator,
+    check: &Check,
+    lessons: &mut Lessons,
+    names: &BTreeSet<String>,
+    is_race: bool,
+) -> Result<(Verdict, Option<String>)> {
+    share_varying(comm, &mut lessons.varying, names)?;
+    let mut any = [is_race, lessons.is_erratic, lessons.has_warned].map(u8::from);
+    comm.allreduce(InPlace, &mut any, Operation::Max)?;
+    let is_race;
+    [is_race, lessons.is_erratic, lessons.has_warned] = any.map(|it| it == 1);
+
+    let mut finding = check.finding(&lessons.varying, is_race);
+    if lessons.is_erratic {
+        finding.excused.append(&mut finding.suspects);
+    }
+    let has_suspects = !finding.suspects.is_empty();
+    let is_sure = has_suspects && has_enough_passes(lessons, is_race);
+    if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
+        return Ok((Verdict::Refused(text), None));
+    }
+    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful].map(u8::from);
+    comm.allreduce(InPlace, &mut any, Operation::Max)?;
+    let verdict = match any {
+        [1, ..] => return Ok((Verdict::Repeat, None)),
+        [_, 1, 0] => Verdict::Proved,
+        _ if lessons.is_erratic => Verdict::Proved,
+        _ => Verdict::Open,
+    };
+    let is_due = !finding.excused.is_empty() && !lessons.has_warned;
+    let warning = first_of(comm, is_due.then(|| warning(comm, &finding.excused, lessons.is_erratic)))?;
+    lessons.has_warned |= warning.is_some();
+    Ok((verdict, warning))
+}
+
+fn warning(comm: &Communicator, excused: &[String], is_erratic: bool) -> String {
+    let scope =
+        if is_erratic { "no recovery can be checked" } else { "recoveries are checked by the other arrays" };
+    format!(
+        "warning: the model is not deterministic: from the same checkpoint, rank {} computes other bits in {}. Timers, \
+         padding, sums over threads and wildcards do that; {scope}",
+        comm.rank(),
+        listed(excused)
+    )
+}
+
+fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
+    let head = &check.record.head;
+    let damage = match head.rehearsal {
+        Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
+            format!(
+                " All that it has computed and saved since it went on from checkpoint {recovery} may be wrong."
+            )
+        }
+        _ => String::new(),
+    };
+    format!(
+        "the model has state that its checkpoints lack. When it starts again from checkpoint {}, rank {} has other values in {} \
+         {} than it had the first time. That rank protects {}. Protect all that a step takes over from the one before, \
+         name a swapped or moved array again before each commit, and set the position of each file.{damage} \
+         If the difference is meant, set SHOAL_PROOF=off",
+        head.origin.number,
+        comm.rank(),
+        listed(suspects),
+        check.whereabouts(),
+        listed(names)
+    )
+}

@@ -1,0 +1,119 @@
+//! What the proof does as the program calls MPI.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::Instant;
+
+use shoal::link;
+
+use super::counters::{self, Find};
+use super::limits::{AGREEING_PASSES, COARSE_TICK, LONGEST_SHAKE, READY_POLL, READY_WAIT, SHAKEN_CALLS};
+use super::record::{Moment, Rehearsal};
+use super::verdict::has_enough_passes;
+use super::{Proof, Stage};
+use crate::draw_id;
+use crate::error::Result;
+
+static IS_WATCHING: AtomicBool = AtomicBool::new(false);
+static HAS_RACED: AtomicBool = AtomicBool::new(false);
+
+/// Whether a binding is to tell of each call that communicates, by [`before_call`](crate::Checkpoints::before_call).
+#[inline(always)]
+pub fn is_watching() -> bool {
+    IS_WATCHING.load(Relaxed)
+}
+
+pub(super) fn set(is_watching: bool) {
+    IS_WATCHING.store(is_watching, Relaxed);
+}
+
+/// For a call whose result can depend on which rank is first, such as a receive from any.
+#[inline(always)]
+pub fn note_race() {
+    if !HAS_RACED.load(Relaxed) {
+        HAS_RACED.store(true, Relaxed);
+    }
+}
+
+/// Whether this rank may do its work in another order each time.
+pub(super) fn is_race() -> bool {
+    HAS_RACED.load(Relaxed) || !shoal_os::process::program_threads().is_ok_and(|threads| threads == 1)
+}
+
+impl Proof<'_> {
+    pub(super) fn before_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+        self.calls = self.calls.saturating_add(1);
+        match self.stage {
+            Stage::Recording { .. } => self.record_call(find, is_quiet),
+            Stage::Checking(_) => self.check_call(find, is_quiet),
+            Stage::Idle | Stage::Recommitting(_) => Ok(()),
+        }
+    }
+
+    fn record_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+        if self.rehearsal.is_none() && !self.budget.pay_for_call() {
+            self.stop();
+            return Ok(());
+        }
+        let mut changed = counters::read(&mut self.counters, find);
+        // A counter that has changed by the first call is counted up before the step's work, so there is nothing to see yet.
+        changed.retain(|it| it.changes.is_power_of_two() && self.calls > 1);
+        if !changed.is_empty() && is_quiet() {
+            self.record(Moment::Call(changed), find)?;
+        }
+        if let (Stage::Recording { has_enough: true }, Some(Rehearsal::Short(_))) =
+            (&self.stage, self.rehearsal)
+        {
+            let is_first = self.readiness.is_none();
+            self.get_ready();
+            if !link::is_asked_to_end() && self.are_all_ready(is_first)? {
+                self.start_rehearsal()
+            }
+        }
+        Ok(())
+    }
+
+    fn check_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+        let is_shaken = self.earlier_passes > 0 && self.calls <= SHAKEN_CALLS;
+        if is_shaken {
+            let is_slow = self.calls == 1 && self.earlier_passes == AGREEING_PASSES - 1;
+            sleep(if is_slow { COARSE_TICK } else { LONGEST_SHAKE / 1000 * (draw_id() % 1000) as u32 });
+        }
+        let was_ready = self.readiness.is_some();
+        if !was_ready {
+            let changed = counters::read(&mut self.counters, find);
+            let Stage::Checking(check) = &mut self.stage else { unreachable!() };
+            if let Some(place) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet()) {
+                let digests = self.digests(find);
+                let Stage::Checking(check) = &mut self.stage else { unreachable!() };
+                check.compare(place, digests);
+            }
+            self.get_ready_if_done()?;
+        }
+        let (Stage::Checking(check), Some(_)) = (&self.stage, &self.readiness) else { return Ok(()) };
+        let is_race = is_race();
+        let has_suspects =
+            !self.lessons.is_erratic && !check.finding(&self.lessons.varying, is_race).suspects.is_empty();
+        // Starting again here repeats no more than the fault has. The verdict waits until the ranks meet.
+        if !has_suspects || has_enough_passes(&self.lessons, is_race) {
+            set(is_shaken);
+        } else if self.are_all_ready(!was_ready)? {
+            self.repeat()
+        }
+        Ok(())
+    }
+
+    /// It must not wait long, since another rank may need this one's call to get ready.
+    fn are_all_ready(&mut self, waits: bool) -> Result<bool> {
+        let (since, readiness) = (Instant::now(), self.readiness.as_ref().expect("this rank is ready"));
+        while !readiness.is_complete() {
+            if !waits || since.elapsed() > READY_WAIT {
+                return Ok(false);
+            }
+            sleep(READY_POLL);
+        }
+        self.readiness.take().expect("this rank is ready").wait()?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,189 @@
+/* usage: forgetful HABIT...    A wave on a ring, of 30 steps with a commit after every fifth. Some habits are mistakes.
+ * In its n-th start, rank 1 crashes at the n-th step that CRASHES lists. With LOST set, it takes its keeper along. */
+#include <fcntl.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+#define WORLD MPI_COMM_WORLD
+enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
+
+static char **habits;
+static int rank, size, crash_at = -1, step, restarts;
+static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
+static double push, soil, total, seconds;
+static long rainfall, order, clock_s, *mapped;
+static struct {
+    char kind;
+    double depth;
+} buoys[20];
+
+static bool has(const char *habit) {
+    for (char **given = habits; *given; given++)
+        if (!strcmp(*given, habit))
+            return true;
+    return false;
+}
+
+static void append(const char *name, int number) {
+    FILE *file = fopen(name, "a");
+    fprintf(file, "%d ", number), fclose(file);
+}
+
+static void plan_crash(void) {
+    struct stat starts;
+    int file = open("starts", O_CREAT | O_WRONLY | O_APPEND, 0600);
+    if (write(file, "x", 1) != 1 || fstat(file, &starts) || close(file))
+        abort();
+    char *rest = getenv("CRASHES");
+    for (int start = 0; rest && start < starts.st_size; start++)
+        crash_at = *rest ? strtol(rest + (*rest == ','), &rest, 10) : -1;
+}
+
+static void fill_halo(void) {
+    if (!has("silent"))
+        MPI_Sendrecv(height, 1, MPI_DOUBLE, (rank + size - 1) % size, 0, height + CELLS, 1, MPI_DOUBLE, (rank + 1) % size, 0,
+                     WORLD, MPI_STATUS_IGNORE);
+}
+
+static void protect(void) {
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    MPIX_Checkpoint_protect("height", height, CELLS + 1, MPI_DOUBLE);
+    MPIX_Checkpoint_protect("speed", speed, has("forgets_speed") ? 0 : CELLS, MPI_DOUBLE);
+    MPIX_Checkpoint_protect("rainfall", &rainfall, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("soil", &soil, 1, MPI_DOUBLE);
+    MPIX_Checkpoint_protect("total", &total, 1, MPI_DOUBLE);
+    MPIX_Checkpoint_protect("seconds", &seconds, 1, MPI_DOUBLE);
+    MPIX_Checkpoint_protect("clock", &clock_s, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("order", &order, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("restarts", &restarts, 1, MPI_INT);
+    MPIX_Checkpoint_protect("buoys", buoys, sizeof buoys, MPI_BYTE);
+    MPIX_Checkpoint_protect("mapped", mapped, mapped != NULL, MPI_LONG);
+}
+
+static void commit(void) {
+    if (has("names_again"))
+        protect();
+    MPIX_Checkpoint_commit();
+    if (MPIX_Checkpoint_wait() == MPI_SUCCESS && rank == 0)
+        append("published", step);
+    if (has("gathers"))
+        MPI_Reduce(height, &(double){0}, 1, MPI_DOUBLE, MPI_MAX, 0, WORLD);
+}
+
+/* What is right, and yet not the same each time. */
+static void vary(void) {
+    if (has("timer"))
+        seconds += MPI_Wtime();
+    if (has("coarse_timer") && step % 2)
+        clock_s = time(NULL);
+    if (has("padding"))
+        memset(buoys, getpid() % 251, sizeof buoys);
+    /* This garbage is the same in all fresh passes. */
+    static int steps_here;
+    if (has("steady_padding"))
+        memset(buoys, ++steps_here, sizeof buoys);
+    for (int i = 0; i < 20; i++)
+        buoys[i].kind = i, buoys[i].depth = step;
+    if (has("threads")) {
+        double sum = 0;
+#ifdef _OPENMP
+#pragma omp parallel for reduction(+ : sum) num_threads(4)
+#endif
+        for (int i = 0; i < CELLS; i++)
+            sum += height[i] / (i + 3), usleep(rand() % 20);
+        total += sum;
+    }
+    if (has("wildcards") && rank > 0)
+        MPI_Send(&rank, 1, MPI_INT, 0, step + 1, WORLD);
+    for (int i = 1, from; has("wildcards") && rank == 0 && i < size; i++) {
+        MPI_Recv(&from, 1, MPI_INT, MPI_ANY_SOURCE, step + 1, WORLD, MPI_STATUS_IGNORE);
+        order = (order * 31 + from) % 1000003;
+    }
+}
+
+static void advance(FILE *forcing) {
+    fill_halo();
+    for (int i = 0; i < CELLS; i++)
+        speed[i] -= 0.3 * (height[i + 1] - height[i]) + push;
+    for (int i = 0; i < CELLS; i++)
+        later[i] = height[i] - 0.3 * (speed[i] - (i ? speed[i - 1] : 0));
+    if (has("swaps")) {
+        double *old = height;
+        height = later, later = old;
+    } else {
+        memcpy(height, later, CELLS * sizeof *height);
+    }
+    if (has("forgets_push") && step == 2)
+        push = 1e-3;
+    static int days;
+    if (has("forgets_on_rank_2") && rank == 2)
+        soil += ++days;
+    static double drift = 1;
+    if (has("forgets_drift"))
+        total += drift += 1e-14;
+    long rain = step;
+    if (forcing && fscanf(forcing, "%ld", &rain) != 1)
+        abort();
+    if (!has("silent"))
+        MPI_Allreduce(MPI_IN_PLACE, &rain, 1, MPI_LONG, MPI_SUM, WORLD);
+    rainfall += rain;
+    vary();
+}
+
+static int model(void *context) {
+    (void)context;
+    if (rank == 1)
+        plan_crash();
+    for (int i = 0; i < CELLS; i++)
+        height[i] = 1.0 / (1 + rank + i);
+    if (has("unmaps"))
+        mapped = mmap(NULL, sizeof *mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    protect();
+    restarts += has("counts_restarts") && step > 0;
+    if (has("counts_first"))
+        fill_halo();
+    FILE *forcing = has("forgets_position") ? fopen("forcing", "r") : NULL;
+    for (double committed_at = MPI_Wtime(); step < STEPS;) {
+        if (has("commits_first") && step % INTERVAL == 0)
+            commit();
+        step += has("counts_first");
+        advance(forcing);
+        step += !has("counts_first");
+        if (mapped && step < STEPS)
+            ++*mapped;
+        int is_due = !has("commits_first") && step % INTERVAL == 0 && step < STEPS;
+        if (has("commits_by_the_clock")) {
+            usleep(4000), is_due = step < STEPS && MPI_Wtime() > committed_at + 0.02;
+            MPI_Bcast(&is_due, 1, MPI_INT, 0, WORLD);
+        }
+        if (is_due)
+            commit(), committed_at = MPI_Wtime();
+        if (rank == 1 && step == crash_at) {
+            /* The others get as far as they can. */
+            usleep(200000);
+            kill(getenv("LOST") ? getppid() : getpid(), SIGKILL), pause();
+        }
+    }
+    if (mapped)
+        munmap(mapped, sizeof *mapped);
+    MPI_Barrier(WORLD);
+    if (rank == 0)
+        printf("result %a,%ld\n", height[0], rainfall);
+    return MPI_SUCCESS;
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(WORLD, &rank), MPI_Comm_size(WORLD, &size);
+    habits = argv + 1;
+    MPIX_Run_resilient(model, NULL);
+    return MPI_Finalize();
+}

@@ -1,0 +1,269 @@
+//! Each recovery proves itself: forgotten state is an error, and a right model is never refused.
+
+use std::fs;
+
+use shoal_tests::{Program, Run, built, repository};
+
+use super::checkpoints::{Site, assert_failed};
+
+const REFUSAL: &str = "the model has state that its checkpoints lack";
+const WARNING: &str = "warning: the model is not deterministic";
+const RESTART: &str = "starting again from checkpoint";
+
+/// One of the programs that are called `forgetful`, with the arguments that come before its habits.
+struct Model(Program, String);
+
+fn c() -> Model {
+    Model(Program::fortran("forgetful-c", "-fopenmp tests/programs/forgetful.c"), String::new())
+}
+
+fn fortran() -> Model {
+    Model(Program::fortran("forgetful", "-fopenmp tests/programs/forgetful.f90"), String::new())
+}
+
+fn python() -> Model {
+    let script = repository().join("tests/programs/forgetful.py");
+    Model(Program::at(built("python/bin/python", "make mpi4py")), format!("-B {}", script.display()))
+}
+
+impl Model {
+    fn run_in(&self, site: &Site, options: &str, settings: &str, habits: &str) -> Run {
+        fs::write(site.path("forcing"), String::from_iter((1..100).map(|day| format!("{day}\n")))).unwrap();
+        let job = site.job(settings, &self.0, &format!("{} {habits}", self.1)).layout("3x1").options(options);
+        let job = job.env("OMP_WAIT_POLICY", "passive").env("OPENBLAS_NUM_THREADS", "1");
+        job.env("PYTHONPATH", built("prefix/lib/python", "make").to_str().unwrap()).run()
+    }
+
+    fn run(&self, settings: &str, habits: &str) -> Run {
+        self.run_in(&Site::new(), "--spares 1", settings, habits)
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, settings: &str, habits: &str, array: &str) -> Run {
+        let run = self.run(settings, habits);
+        assert_failed(&run, REFUSAL);
+        let differing =
+            run.stderr.split_once("has other values in").unwrap().1.split_once("than it had").unwrap().0;
+        assert!(
+            differing.contains(&format!("`{array}`")) && run.stderr.contains("That rank protects"),
+            "{run}"
+        );
+        run
+    }
+
+    /// It ends on the result of a run without faults, and prints that once.
+    #[track_caller]
+    fn assert_right(&self, settings: &str, habits: &str) -> Run {
+        let [plain, run] = ["", settings].map(|settings| self.run(settings, habits));
+        assert!(plain.status.success() && run.status.success(), "{plain}{run}");
+        assert!(run.stderr.contains(" from checkpoint "), "{run}");
+        assert_eq!(run.value("result"), plain.value("result"), "{run}");
+        run
+    }
+
+    #[track_caller]
+    fn assert_proved_at_once(&self, settings: &str, habits: &str) {
+        let run = self.assert_right(settings, habits);
+        assert!(!run.stderr.contains(RESTART) && !run.stderr.contains("warning: the"), "{run}");
+    }
+
+    #[track_caller]
+    fn assert_warned(&self, habits: &str, array: &str) {
+        let run = self.assert_right("CRASHES=17", habits);
+        assert!(
+            run.stderr.matches(WARNING).count() == 1 && run.stderr.contains(&format!("`{array}`")),
+            "{run}"
+        );
+    }
+}
+
+#[test]
+fn a_right_model_is_proved_with_no_further_start() {
+    for habits in
+        ["plain", "gathers", "counts_first", "commits_first", "commits_first gathers", "swaps names_again"]
+    {
+        c().assert_proved_at_once("CRASHES=17", habits);
+    }
+    c().assert_proved_at_once("CRASHES=17 LOST=1", "plain");
+    fortran().assert_proved_at_once("CRASHES=17", "plain");
+    python().assert_proved_at_once("CRASHES=17", "plain");
+}
+
+#[test]
+fn forgotten_state_is_refused_in_c() {
+    for (habits, array) in [
+        ("forgets_speed", "height"),
+        ("forgets_position", "rainfall"),
+        ("forgets_push", "speed"),
+        ("forgets_drift", "total"),
+        ("forgets_on_rank_2", "soil"),
+        ("swaps", "height"),
+    ] {
+        c().assert_refused("CRASHES=17", habits, array);
+    }
+}
+
+#[test]
+fn forgotten_state_is_refused_whatever_the_shape_of_the_loop() {
+    for habit in
+        ["counts_first", "commits_first", "gathers", "swaps names_again", "silent", "timer", "padding"]
+    {
+        c().assert_refused("CRASHES=17", &format!("forgets_speed {habit}"), "height");
+    }
+    c().assert_refused("CRASHES=17 LOST=1", "forgets_speed", "height");
+}
+
+#[test]
+fn forgotten_state_is_refused_in_fortran_and_python() {
+    fortran().assert_refused("CRASHES=17", "forgets_speed", "height");
+    fortran().assert_refused("CRASHES=17", "forgets_position", "speed");
+    python().assert_refused("CRASHES=17", "forgets_generator", "speed");
+    python().assert_refused("CRASHES=17", "swaps", "level");
+    python().assert_refused("CRASHES=17", "forgets_speed rebinds", "level");
+}
+
+#[test]
+fn an_array_that_move_alloc_has_left_is_refused_though_its_memory_is_in_use() {
+    let program = Program::fortran("grow_reused", "-cpp -DREUSED tests/programs/grow.f90");
+    Model(program, String::new()).assert_refused("", "crash", "level");
+}
+
+#[test]
+fn a_refusal_leaves_the_checkpoint_from_which_the_mended_model_goes_on() {
+    let site = Site::new();
+    assert_failed(&c().run_in(&site, "", "CRASHES=17", "forgets_position"), REFUSAL);
+    assert_eq!(fs::read_to_string(site.path("published")).unwrap(), "5 10 15 ");
+    // The forcing now begins where the model goes on.
+    let shifted = Program::at("/usr/bin/env");
+    let script = site.path("shifted");
+    fs::write(
+        &script,
+        format!("seq 16 99 > forcing.$$ && mv forcing.$$ forcing && exec {} \"$@\"", c().0.path().display()),
+    )
+    .unwrap();
+    let resumed = Model(shifted, format!("sh {}", script.display())).run_in(
+        &site,
+        "",
+        "SHOAL_RESUME=on",
+        "forgets_position",
+    );
+    assert_eq!(resumed.value("result"), c().run("", "forgets_position").value("result"));
+}
+
+#[test]
+fn a_fault_right_after_a_commit_is_proved_after_the_next() {
+    for model in [c(), fortran()] {
+        let run = model.assert_refused("CRASHES=15", "forgets_speed", "height");
+        assert!(run.stderr.contains("since it went on from checkpoint 3 may be wrong"), "{run}");
+    }
+    c().assert_refused("CRASHES=15", "forgets_speed commits_first", "height");
+    for (model, habits) in
+        [(c(), "plain"), (c(), "gathers counts_first"), (fortran(), "plain"), (python(), "rebinds")]
+    {
+        let run = model.assert_right("CRASHES=15", habits);
+        assert!(run.stderr.contains("checkpoint 4, to check the recovery from checkpoint 3"), "{run}");
+        assert!(!run.stderr.contains("warning: the"), "{run}");
+    }
+}
+
+#[test]
+fn a_fault_before_the_first_commit_needs_no_proof() {
+    let (plain, run) = (c().run("", "forgets_speed"), c().run("CRASHES=3", "forgets_speed"));
+    assert!(run.stderr.contains("going on from the beginning") && !run.stderr.contains(RESTART), "{run}");
+    assert_eq!(run.value("result"), plain.value("result"));
+}
+
+#[test]
+fn a_fault_near_the_end_is_proved_or_else_said_not_to_be() {
+    c().assert_refused("CRASHES=27", "forgets_speed", "height");
+    c().assert_right("CRASHES=30", "unmaps");
+    let run = c().assert_right("CRASHES=25", "plain");
+    assert!(run.stderr.contains("ended before the recovery from checkpoint 5 could be checked"), "{run}");
+}
+
+#[test]
+fn faults_during_the_check_change_no_verdict() {
+    for crashes in ["17,16", "17,0,16,16", "15,21", "15,0,21"].map(|it| format!("CRASHES={it}")) {
+        c().assert_refused(&crashes, "forgets_speed", "height");
+        c().assert_right(&crashes, "timer");
+    }
+    c().assert_refused("CRASHES=17,16 LOST=1", "forgets_push", "speed");
+}
+
+#[test]
+fn no_check_repeats_or_loses_what_follows_a_wait() {
+    for (options, settings) in [("", "CRASHES=17"), ("", "CRASHES=15"), ("--rehearse", "")] {
+        let site = Site::new();
+        let run = c().run_in(&site, options, settings, "timer");
+        assert!(run.status.success() && run.stderr.contains(RESTART), "{run}");
+        assert_eq!(fs::read_to_string(site.path("published")).unwrap(), "5 10 15 20 25 ", "{run}");
+    }
+}
+
+#[test]
+fn timers_padding_and_counts_of_restarts_only_cause_a_warning() {
+    for (habit, array) in [
+        ("timer", "seconds"),
+        ("coarse_timer", "clock"),
+        ("padding", "buoys"),
+        ("steady_padding", "buoys"),
+        ("counts_restarts", "restarts"),
+    ] {
+        // A clock of seconds may not have moved at all.
+        if habit == "coarse_timer" {
+            c().assert_right("CRASHES=17", habit);
+        } else {
+            c().assert_warned(habit, array);
+        }
+    }
+    fortran().assert_warned("timer", "seconds");
+    python().assert_warned("timer", "seconds");
+}
+
+#[test]
+fn a_timer_costs_one_more_start_in_all_and_not_one_for_each_fault() {
+    let run = c().assert_right("CRASHES=7,0,17,22", "timer");
+    assert_eq!([RESTART, WARNING].map(|text| run.stderr.matches(text).count()), [1, 1], "{run}");
+}
+
+#[test]
+fn sums_over_threads_and_wildcards_end_no_job() {
+    for crash in ["CRASHES=16", "CRASHES=17", "CRASHES=19"] {
+        c().assert_right(crash, "threads");
+        c().assert_right(crash, "wildcards");
+        fortran().assert_right(crash, "threads");
+    }
+}
+
+#[test]
+fn a_model_that_commits_by_the_clock_is_not_refused() {
+    for crash in ["CRASHES=12", "CRASHES=15", "CRASHES=18"] {
+        c().assert_right(crash, "commits_by_the_clock");
+        c().assert_right(crash, "commits_by_the_clock silent");
+    }
+}
+
+#[test]
+fn a_rehearsal_finds_forgotten_state_with_no_fault() {
+    assert_failed(&c().run_in(&Site::new(), "--rehearse", "", "forgets_speed"), REFUSAL);
+    c().assert_refused("SHOAL_PROOF=rehearse", "forgets_speed commits_first", "height");
+    c().assert_refused("SHOAL_PROOF=Rehearse", "forgets_push silent", "speed");
+    fortran().assert_refused("SHOAL_PROOF=rehearse", "forgets_position", "speed");
+    python().assert_refused("SHOAL_PROOF=rehearse", "forgets_speed rebinds", "level");
+}
+
+#[test]
+fn a_right_model_passes_its_two_rehearsals() {
+    for (model, habits) in
+        [(c(), "plain"), (c(), "commits_first"), (fortran(), "plain"), (python(), "rebinds")]
+    {
+        let run = model.assert_right("SHOAL_PROOF=rehearse", habits);
+        assert_eq!(run.stderr.matches("has found nothing forgotten").count(), 2, "{run}");
+    }
+}
+
+#[test]
+fn the_proof_can_be_turned_off() {
+    let (plain, run) = (c().run("", "forgets_speed"), c().run("CRASHES=17 SHOAL_PROOF=off", "forgets_speed"));
+    assert!(run.status.success() && run.value("result") != plain.value("result"), "{run}");
+}
