@@ -118,6 +118,12 @@ static void advance(FILE *forcing) {
     if (has("swaps")) {
         double *old = height;
         height = later, later = old;
+    } else if (has("allocates")) {
+        /* As if the old memory were used for something else, which is not the same after a restart. */
+        static int uses;
+        double *old = height;
+        height = memcpy(malloc(sizeof levels[0]), later, sizeof levels[0]);
+        memset(old, ++uses, sizeof levels[0]);
     } else {
         memcpy(height, later, CELLS * sizeof *height);
     }

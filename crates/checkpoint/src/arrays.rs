@@ -91,7 +91,7 @@ impl Checkpoints<'_> {
         }
         self.arrays.restored.insert(name.into());
         if let Some(proof) = &mut self.proof {
-            proof.note_array(name, self.arrays.types.get(name).map(String::as_str), region);
+            proof.arrays.note_restore(name, self.arrays.types.get(name).map(String::as_str), region);
         }
         Ok(())
     }
@@ -117,7 +117,7 @@ impl Checkpoints<'_> {
     /// But if an earlier job has only ever named it empty, the two jobs differ in its size.
     pub fn check_move(&mut self, name: &str, region: &Region) -> Result {
         if let Some(proof) = &mut self.proof {
-            proof.note_place(name, region);
+            proof.arrays.note_naming(name);
         }
         let is_first = self.arrays.unnamed.remove(name);
         if region.is_empty() {

@@ -35,7 +35,7 @@ impl Model {
     }
 
     fn run(&self, settings: &str, habits: &str) -> Run {
-        self.run_in(&Site::new(), "--spares 1", settings, habits)
+        self.run_in(&Site::new(), "--spares 2", settings, habits)
     }
 
     #[track_caller]
@@ -204,18 +204,14 @@ fn no_check_repeats_or_loses_what_follows_a_wait() {
 fn timers_padding_and_counts_of_restarts_only_cause_a_warning() {
     for (habit, array) in [
         ("timer", "seconds"),
-        ("coarse_timer", "clock"),
         ("padding", "buoys"),
         ("steady_padding", "buoys"),
         ("counts_restarts", "restarts"),
     ] {
-        // A clock of seconds may not have moved at all.
-        if habit == "coarse_timer" {
-            c().assert_right("CRASHES=17", habit);
-        } else {
-            c().assert_warned(habit, array);
-        }
+        c().assert_warned(habit, array);
     }
+    // A clock of seconds may not have moved at all.
+    c().assert_right("CRASHES=17", "coarse_timer");
     fortran().assert_warned("timer", "seconds");
     python().assert_warned("timer", "seconds");
 }
@@ -233,6 +229,14 @@ fn sums_over_threads_and_wildcards_end_no_job() {
         c().assert_right(crash, "wildcards");
         fortran().assert_right(crash, "threads");
     }
+}
+
+#[test]
+fn memory_that_an_array_has_left_between_two_commits_proves_nothing_against_it() {
+    for crash in ["CRASHES=12", "CRASHES=13", "CRASHES=14"] {
+        c().assert_right(crash, "allocates names_again");
+    }
+    c().assert_refused("CRASHES=12", "allocates names_again forgets_speed", "height");
 }
 
 #[test]

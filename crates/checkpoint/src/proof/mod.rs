@@ -12,13 +12,13 @@ mod budget;
 mod check;
 mod counters;
 mod digest;
+mod known;
 mod limits;
 mod record;
 mod verdict;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use shoal::init::settings::{Proving, Settings};
 use shoal::{Communicator, InPlace, Operation, Shipment, link};
@@ -27,8 +27,8 @@ use shoal_os::Region;
 use self::budget::Budget;
 use self::check::Check;
 use self::counters::{Counter, Find};
-use self::digest::{Contents, Digest};
-use self::limits::{REHEARSALS, SMALL_BYTES};
+use self::known::Known;
+use self::limits::REHEARSALS;
 use self::record::{Head, Lessons, Look, Moment, Record, Records, Rehearsal};
 use self::verdict::{Verdict, first_of};
 pub use self::watch::{is_watching, note_race};
@@ -39,8 +39,9 @@ use crate::{announce, first_rank};
 
 /// One rank's part in the proof, during one pass.
 pub(crate) struct Proof<'job> {
-    /// A communicator of its own, since ranks say that they are ready at no fixed place among their other calls.
     comm: Communicator<'job>,
+    /// Ranks say that they are ready at no fixed place among their other calls, so that has a communicator to itself.
+    aside: Communicator<'job>,
     is_rehearsal_asked: bool,
     records: Records,
     lessons: Lessons,
@@ -57,9 +58,8 @@ pub(crate) struct Proof<'job> {
     calls: u32,
     /// The checkpoint that was last committed or restored.
     number: u64,
-    arrays: Known,
+    pub arrays: Known,
     counters: Vec<Counter>,
-    scratch: Vec<u8>,
 }
 
 enum Stage {
@@ -72,22 +72,8 @@ enum Stage {
     Recommitting(Box<Check>),
 }
 
-/// What is known of the protected arrays.
-#[derive(Default)]
-struct Known {
-    contents: BTreeMap<String, Contents>,
-    /// The small ones, as they were last committed or restored.
-    small: BTreeMap<String, Vec<u8>>,
-    spans: BTreeMap<String, Range<usize>>,
-    moved: BTreeSet<String>,
-}
-
 fn shelf_error(cause: std::io::Error) -> Error {
     Error::Final(ErrorKind::Io, format!("the keeper cannot hold what proves a recovery: {cause}"))
-}
-
-fn is_small(region: &Region) -> bool {
-    (1..=SMALL_BYTES).contains(&region.len())
 }
 
 impl<'job> Checkpoints<'job> {
@@ -124,7 +110,8 @@ impl<'job> Proof<'job> {
         lessons.rehearsals = rehearsals;
 
         let mut proof = Self {
-            comm: comm.duplicate()?,
+            comm: comm.clone(),
+            aside: comm.duplicate()?,
             is_rehearsal_asked: is_asked == 1,
             records,
             lessons,
@@ -138,7 +125,6 @@ impl<'job> Proof<'job> {
             number: image.map_or(0, Image::number),
             arrays: Known::default(),
             counters: Vec::new(),
-            scratch: Vec::new(),
         };
         // A job that resumes has no record, and its user expects no step to be repeated.
         if let Some(image) = image.filter(|_| link::pass() > 0) {
@@ -153,39 +139,9 @@ impl<'job> Proof<'job> {
             self.say(&format!("starting again from checkpoint {}, {cause}", self.number));
         }
         self.counters = record.head.counters.clone();
-        let committed = image.header.arrays.iter().filter_map(|(name, _)| {
-            let bytes = image.array(name)?;
-            let digest =
-                shoal_os::scope(|it| Digest::of(&it.borrow(bytes), Contents::Integers, &mut self.scratch));
-            Some((name.clone(), digest))
-        });
-        self.stage = Stage::Checking(Box::new(Check::new(record, committed.collect())));
+        self.stage = Stage::Checking(Box::new(Check::new(record, known::digests_of(image))));
         watch::set(true);
         self.get_ready_if_done()
-    }
-
-    /// For an array that has been restored, or has kept its first value.
-    pub fn note_array(&mut self, name: &str, element: Option<&str>, region: &Region) {
-        self.arrays.contents.insert(name.into(), Contents::of(element));
-        self.arrays.small.extend(is_small(region).then(|| (name.into(), region.to_vec(0, region.len()))));
-        self.note_place(name, region);
-    }
-
-    /// For an array that has been named again.
-    pub fn note_place(&mut self, name: &str, region: &Region) {
-        self.arrays.contents.entry(name.into()).or_insert(Contents::Bytes);
-        if !region.is_empty()
-            && self.arrays.spans.insert(name.into(), region.span()).is_some_and(|it| it != region.span())
-        {
-            self.arrays.moved.insert(name.into());
-        }
-    }
-
-    fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {
-        let digest = |(name, &contents): (&String, _)| {
-            Some((name.clone(), Digest::of(&find(name)?, contents, &mut self.scratch)))
-        };
-        self.arrays.contents.iter().filter_map(digest).collect()
     }
 
     /// Adds a look to the record, if there is time for it.
@@ -197,7 +153,7 @@ impl<'job> Proof<'job> {
         if let Stage::Recording { has_enough } = &mut self.stage {
             *has_enough |= moment.is_enough();
         }
-        let look = Look { moment, arrays: self.digests(find) };
+        let look = Look { moment, arrays: self.arrays.digests(find) };
         self.records.add(&look).map_err(shelf_error)
     }
 
@@ -222,10 +178,11 @@ impl<'job> Proof<'job> {
 
     /// For when all ranks are in a commit, and before it saves anything.
     pub fn meet_in_commit(&mut self, find: Find) -> Result {
+        self.arrays.note_moves(find);
         match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Checking(mut check) => {
                 counters::read(&mut self.counters, find);
-                let digests = self.digests(find);
+                let digests = self.arrays.digests(find);
                 let has_stepped = check.has_stepped(&self.counters, &digests);
                 if self.comm.allreduce_one(u8::from(has_stepped), Operation::Max)? == 0 {
                     self.stage = Stage::Recommitting(check);
@@ -254,9 +211,7 @@ impl<'job> Proof<'job> {
             self.stage = Stage::Checking(check);
             return Ok(());
         }
-        let small = regions.iter().filter(|(_, region)| is_small(region));
-        let small = small.map(|(name, region)| (name.clone(), region.to_vec(0, region.len()))).collect();
-        let before = std::mem::replace(&mut self.arrays.small, small);
+        let before = self.arrays.note_commit(regions);
         let is_asked = self.is_rehearsal_asked && self.lessons.rehearsals < REHEARSALS;
         self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
         let has_time = self.budget.grant(label.number, regions.values().map(Region::len).sum());
@@ -264,7 +219,7 @@ impl<'job> Proof<'job> {
             self.stop();
             return Ok(());
         }
-        self.counters = counters::choose(&self.arrays.small, &before, |name| self.arrays.contents[name]);
+        self.counters = counters::choose(&self.arrays.small, &before, |name| self.arrays.contents(name));
         self.stage = Stage::Recording { has_enough: false };
         watch::set(!self.counters.is_empty());
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
@@ -298,7 +253,7 @@ impl<'job> Proof<'job> {
     }
 
     fn get_ready(&mut self) {
-        self.readiness.get_or_insert_with(|| self.comm.start_barrier());
+        self.readiness.get_or_insert_with(|| self.aside.start_barrier());
     }
 
     /// Once a rank has reached all the looks of its record, any may have the pass repeated.
@@ -347,7 +302,7 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
-        let names = self.arrays.contents.keys().cloned().collect();
+        let names = self.arrays.names();
         let (verdict, warning) =
             verdict::reach(&self.comm, &check, &mut self.lessons, &names, watch::is_race())?;
         let rehearsal = self.rehearsal.take();
@@ -368,14 +323,15 @@ impl<'job> Proof<'job> {
                 self.say(&format!("the rehearsal from checkpoint {} has found nothing forgotten", self.number))
             }
             (Verdict::Proved, _) => {}
-            (Verdict::Open, Some(Rehearsal::Whole(_) | Rehearsal::Asked)) if is_complete => self.say(&format!(
+            (Verdict::Open { .. }, Some(Rehearsal::Whole(_) | Rehearsal::Asked)) if is_complete => self.say(&format!(
                 "warning: the rehearsal from checkpoint {} could compare nothing; protect the step's number, as an integer",
                 self.number
             )),
-            (Verdict::Open, Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery))) => {
+            (Verdict::Open { .. }, Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery))) => {
                 self.due = Some(Rehearsal::Whole(recovery))
             }
-            (Verdict::Open, _) => self.due = Some(Rehearsal::Short(self.number)),
+            (Verdict::Open { needs_commit: true }, _) => self.due = Some(Rehearsal::Whole(self.number)),
+            (Verdict::Open { needs_commit: false }, _) => self.due = Some(Rehearsal::Short(self.number)),
         }
         Ok(())
     }

@@ -15,8 +15,8 @@ use crate::{first_rank, share};
 pub enum Verdict {
     /// All that can be compared is the same.
     Proved,
-    /// Too little has been compared.
-    Open,
+    /// Too little has been compared. Some arrays can be only at a commit.
+    Open { needs_commit: bool },
     /// Something differs, and more fresh passes must show whether that is by chance.
     Repeat,
     /// The model has forgotten something. The text says what differs.
@@ -83,7 +83,7 @@ pub fn reach(
         [1, ..] => return Ok((Verdict::Repeat, None)),
         [_, 1, 0] => Verdict::Proved,
         _ if lessons.is_erratic => Verdict::Proved,
-        _ => Verdict::Open,
+        [.., is_doubtful] => Verdict::Open { needs_commit: is_doubtful == 1 },
     };
     let is_due = !finding.excused.is_empty() && !lessons.has_warned;
     let warning = first_of(comm, is_due.then(|| warning(comm, &finding.excused, lessons.is_erratic)))?;

@@ -83,11 +83,10 @@ impl Proof<'_> {
         let was_ready = self.readiness.is_some();
         if !was_ready {
             let changed = counters::read(&mut self.counters, find);
-            let Stage::Checking(check) = &mut self.stage else { unreachable!() };
-            if let Some(place) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet()) {
-                let digests = self.digests(find);
-                let Stage::Checking(check) = &mut self.stage else { unreachable!() };
-                check.compare(place, digests);
+            if let Stage::Checking(check) = &mut self.stage
+                && let Some(place) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet())
+            {
+                check.compare(place, self.arrays.digests(find));
             }
             self.get_ready_if_done()?;
         }

@@ -1,0 +1,93 @@
+//! What the proof knows of the protected arrays.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use shoal_os::Region;
+
+use super::counters::Find;
+use super::digest::{Contents, Digest};
+use super::limits::SMALL_BYTES;
+use crate::image::Image;
+
+#[derive(Default)]
+pub struct Known {
+    contents: BTreeMap<String, Contents>,
+    /// The small ones, as they were last committed or restored.
+    pub small: BTreeMap<String, Vec<u8>>,
+    /// Where they were then.
+    spans: BTreeMap<String, Range<usize>>,
+    named_again: BTreeSet<String>,
+    /// Those that have left their memory between two commits, unseen. To swap with another protected array is not to leave it.
+    pub moved: BTreeSet<String>,
+    scratch: Vec<u8>,
+}
+
+fn if_small(name: &str, region: &Region) -> Option<(String, Vec<u8>)> {
+    (1..=SMALL_BYTES).contains(&region.len()).then(|| (name.into(), region.to_vec(0, region.len())))
+}
+
+/// They serve only to tell whether an array has the same bytes.
+pub fn digests_of(image: &Image) -> BTreeMap<String, Digest> {
+    let mut scratch = Vec::new();
+    let digest = |(name, _): &(String, _)| {
+        let bytes = image.array(name)?;
+        Some((
+            name.clone(),
+            shoal_os::scope(|it| Digest::of(&it.borrow(bytes), Contents::Integers, &mut scratch)),
+        ))
+    };
+    image.header.arrays.iter().filter_map(digest).collect()
+}
+
+impl Known {
+    /// For an array that has been restored, or has kept its first value.
+    pub fn note_restore(&mut self, name: &str, element: Option<&str>, region: &Region) {
+        self.contents.insert(name.into(), Contents::of(element));
+        self.small.extend(if_small(name, region));
+        self.spans.insert(name.into(), region.span());
+    }
+
+    /// For an array that is named again.
+    pub fn note_naming(&mut self, name: &str) {
+        self.contents.entry(name.into()).or_insert(Contents::Bytes);
+        self.named_again.insert(name.into());
+    }
+
+    /// For a commit, at which all arrays are where they are said to be.
+    pub fn note_moves(&mut self, find: Find) {
+        let names = std::mem::take(&mut self.named_again);
+        let now =
+            BTreeMap::from_iter(names.into_iter().filter_map(|name| find(&name).map(|it| (name, it.span()))));
+        let has_left = |name: &&String| {
+            self.spans.get(*name).is_some_and(|old| !old.is_empty() && !now.values().any(|it| it == old))
+        };
+        // An array that takes over the memory of one that leaves its own will leave it in turn.
+        if now.keys().any(|name| has_left(&name)) {
+            let moved = now.keys().filter(|&name| self.spans.get(name) != now.get(name));
+            self.moved.extend(moved.cloned());
+        }
+        self.spans.extend(now);
+    }
+
+    /// Returns what the small arrays held before.
+    pub fn note_commit(&mut self, regions: &BTreeMap<String, Region>) -> BTreeMap<String, Vec<u8>> {
+        let small = self.contents.keys().filter_map(|name| if_small(name, regions.get(name)?)).collect();
+        std::mem::replace(&mut self.small, small)
+    }
+
+    pub fn names(&self) -> BTreeSet<String> {
+        self.contents.keys().cloned().collect()
+    }
+
+    pub fn contents(&self, name: &str) -> Contents {
+        self.contents[name]
+    }
+
+    pub fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {
+        let digest = |(name, &contents): (&String, _)| {
+            Some((name.clone(), Digest::of(&find(name)?, contents, &mut self.scratch)))
+        };
+        self.contents.iter().filter_map(digest).collect()
+    }
+}
