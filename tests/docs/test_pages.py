@@ -139,11 +139,14 @@ class Text(unittest.TestCase):
 
     def test_targets_and_options_that_the_prose_names_exist(self):
         targets = " ".join(re.findall(r"^([\w -]+):(?!=)", (ROOT / "Makefile").read_text(), re.MULTILINE)).split()
+        trials = subprocess.run([ROOT / "tests/run"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
         for page in PAGES:
             for quotation in pages.quotations(page):
                 with self.subTest(page=page.name, quotation=quotation):
                     if target := re.match(r"make ([a-z][\w-]*)", quotation):
                         self.assertIn(target[1], targets)
+                    if trial := re.match(r"tests/run ([a-z][\w-]*)", quotation):
+                        self.assertIn(f"\n  {trial[1]} ", trials)
                     if tool := re.match(r"shoal ([a-z][a-z-]*)", quotation):
                         options = re.findall(r"--[\w-]+", shoal(tool[1], "--help"))
                         self.assertLessEqual(set(re.findall(r"--\w[\w-]*", quotation)), set(options))
