@@ -13,6 +13,8 @@ The only remedy took two calls for each array, the first with a count of 0, and 
 | C, C++ | `MPIX_Checkpoint_follow(name, locate, context)` | The library asks. Fortran's form is built on it |
 | Python | `commit(now=now, ...)` | As Rust's commit always was |
 
+A program in the old form that moves an array is caught by [the proof of a recovery](proof-of-recovery.md).
+
 ## What else was weighed
 
 - **Making Fortran's old form safe.** A dummy `type(*) :: buffer(..)` gets a copy of the descriptor. Only an `allocatable` or `pointer` dummy gets the original, and that cannot be `type(*)`,

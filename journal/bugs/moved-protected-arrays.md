@@ -1,6 +1,6 @@
 # A model that moves or swaps a protected array is wrong after a recovery
 
-Found by a model that wrote none of the code, testing the resilient loop. The program breaks a rule of the manual. What can be told is now refused, and the rest is open.
+Found by a model that wrote none of the code, testing the resilient loop. The program breaks a rule of the manual. What a commit can tell is refused there.
 
 **Swapped pointers.** A model protects two time levels, and swaps its pointers to them at each step. No library can tell with these calls.
 A valid model that chooses its level by the parity of its protected step makes the same calls, with the same addresses and the same bytes in them.
@@ -15,5 +15,4 @@ Standing in for `free` would not close the gap, since a model that rotates its t
 **`matmul`.** A later tester found that gfortran 12 and 14 move the array in `level = matmul(layers, weights)`, against the standard. That was wrong after a fault, and is now refused even without one, unless the array is [followed](../moving-arrays.md).
 `-finline-matmul-limit=0` avoids it, but `mpifort` does not add that, since it changes the results of programs that have no checkpoints: 236 of 400 elements in one product (measured).
 
-**Tests.** [swapped_protected_arrays_restore_wrongly](../../tests/known/swapped_protected_arrays_restore_wrongly) and
-[commit_saves_a_reallocated_array_from_freed_memory](../../tests/known/commit_saves_a_reallocated_array_from_freed_memory), which are expected to fail.
+**Since then** the calls have [safe forms](../moving-arrays.md), and [the proof of a recovery](../proof-of-recovery.md) refuses both models. The tests are in [proof.rs](../../tests/suite/recovery/proof.rs).

@@ -34,6 +34,20 @@ pub struct Finding {
     pub is_doubtful: bool,
 }
 
+fn note_variation<'a>(
+    lessons: &mut Lessons,
+    first: &BTreeMap<String, Digest>,
+    arrays: impl Iterator<Item = (&'a String, &'a Digest)>,
+) {
+    for (name, digest) in arrays {
+        let difference = first.get(name).map_or(Difference::None, |it| it.difference(digest));
+        if difference != Difference::None {
+            lessons.varying.insert(name.clone());
+            lessons.is_erratic |= digest.bytes > SMALL_BYTES && difference != Difference::Padding;
+        }
+    }
+}
+
 impl Check {
     pub fn new(record: Record, committed: BTreeMap<String, Digest>) -> Self {
         Self { ahead: (0..record.looks.len()).collect(), record, committed, ..Self::default() }
@@ -87,18 +101,31 @@ impl Check {
     /// Compares this pass with the fresh ones before it. It is called once, when no look can follow.
     pub fn teach(&mut self, lessons: &mut Lessons) {
         let (origin, Some((_, look))) = (self.record.head.origin, &self.deepest) else { return };
-        let first = Trial { origin, passes: 0, look: look.clone() };
+        let first = Trial { origin, passes: 0, look: look.clone(), at_commit: None };
         let mut trial = lessons.trial.take().filter(|it| it.origin == origin).unwrap_or(first);
         trial.passes += 1;
         self.is_astray = trial.look.moment != look.moment;
-        for (name, digest) in look.arrays.iter().filter(|_| !self.is_astray) {
-            let difference = trial.look.arrays.get(name).map_or(Difference::None, |it| it.difference(digest));
-            if difference != Difference::None && !self.may_be_elsewhere(name, look) {
-                lessons.varying.insert(name.clone());
-                lessons.is_erratic |= digest.bytes > SMALL_BYTES && difference != Difference::Padding;
-            }
+        if !self.is_astray {
+            let arrays = look.arrays.iter().filter(|(name, _)| !self.may_be_elsewhere(name, look));
+            note_variation(lessons, &trial.look.arrays, arrays);
         }
         lessons.trial = Some(trial);
+    }
+
+    /// The same for this pass's `arrays` at its first commit, whether the record goes so far or not.
+    pub fn teach_at_commit(&self, lessons: &mut Lessons, arrays: BTreeMap<String, Digest>) {
+        if let Some(mut trial) = lessons.trial.take_if(|it| it.origin == self.record.head.origin) {
+            if let Some(first) = &trial.at_commit {
+                note_variation(lessons, first, arrays.iter());
+            }
+            trial.at_commit.get_or_insert(arrays);
+            lessons.trial = Some(trial);
+        }
+    }
+
+    /// How many changes of a counter this pass has been compared over.
+    pub fn depth(&self) -> u64 {
+        self.deepest.as_ref().map_or(0, |(_, look)| look.moment.depth())
     }
 
     fn may_be_elsewhere(&self, name: &str, look: &Look) -> bool {
@@ -117,9 +144,11 @@ impl Check {
             match then.difference(now) {
                 // It may be memory that the model has left for good.
                 difference if self.may_be_elsewhere(name, look) => {
-                    finding.is_doubtful |= was_idle || difference != Difference::None
+                    finding.is_doubtful |= was_idle && then.bytes > 0 && finding.is_enough || difference != Difference::None
                 }
                 Difference::None => {}
+                // The counter may be counted up before the step's work, and only the set-up have changed the array.
+                _ if was_idle && !finding.is_enough => {}
                 _ if varying.contains(name) => finding.excused.push(name.clone()),
                 Difference::Padding => finding.excused.push(name.clone()),
                 Difference::Rounding if is_race => finding.excused.push(name.clone()),

@@ -64,7 +64,7 @@ impl Known {
         };
         // An array that takes over the memory of one that leaves its own will leave it in turn.
         if now.keys().any(|name| has_left(&name)) {
-            let moved = now.keys().filter(|&name| self.spans.get(name) != now.get(name));
+            let moved = now.keys().filter(|&name| self.spans.get(name).is_some_and(|old| !old.is_empty() && *old != now[name]));
             self.moved.extend(moved.cloned());
         }
         self.spans.extend(now);

@@ -18,7 +18,11 @@ pub const ROUNDING_ULPS: u64 = 64;
 pub const AGREEING_PASSES: u32 = 3;
 
 /// The same if threads or wildcards can change the order of its work, so that passes may agree by chance.
-pub const AGREEING_PASSES_IN_A_RACE: u32 = 6;
+pub const AGREEING_PASSES_IN_A_RACE: u32 = 8;
+
+/// If the record then has fewer changes of a counter than this, it covers too few races.
+/// So the last two of those passes run on to the commit, and are compared there too.
+pub const CHANGES_IN_A_RACE: u64 = 16;
 
 /// In a repeated pass, each of the first calls waits for a random time, so that messages come in another order.
 pub const SHAKEN_CALLS: u32 = 200;

@@ -27,6 +27,7 @@ use shoal_os::Region;
 use self::budget::Budget;
 use self::check::Check;
 use self::counters::{Counter, Find};
+use self::digest::Digest;
 use self::known::Known;
 use self::limits::REHEARSALS;
 use self::record::{Head, Lessons, Look, Moment, Record, Records, Rehearsal};
@@ -189,9 +190,9 @@ impl<'job> Proof<'job> {
                     return Ok(());
                 }
                 if let Some(place) = check.reach_commit(&self.counters) {
-                    check.compare(place, digests);
+                    check.compare(place, digests.clone());
                 }
-                self.judge(*check)
+                self.judge(*check, Some(digests))
             }
             _ if self.rehearsal.is_some() => {
                 self.record_commit(find)?;
@@ -231,7 +232,7 @@ impl<'job> Proof<'job> {
     pub fn meet_at_end(&mut self) -> Result {
         watch::set(false);
         match std::mem::replace(&mut self.stage, Stage::Idle) {
-            Stage::Checking(check) => self.judge(*check)?,
+            Stage::Checking(check) => self.judge(*check, None)?,
             Stage::Recording { has_enough } if self.rehearsal == Some(Rehearsal::Asked) => {
                 if self.comm.allreduce_one(u8::from(has_enough), Operation::Max)? == 1 {
                     self.rehearse()?;
@@ -293,8 +294,8 @@ impl<'job> Proof<'job> {
         link::start_again("to see whether a difference from the first time has come by chance")
     }
 
-    /// Ends a check. All ranks call it.
-    fn judge(&mut self, mut check: Check) -> Result {
+    /// Ends a check, at a commit of these `arrays` or else at the end. All ranks call it.
+    fn judge(&mut self, mut check: Check, arrays: Option<BTreeMap<String, Digest>>) -> Result {
         watch::set(false);
         check.record.head.moved.extend(self.arrays.moved.iter().cloned());
         if self.readiness.is_none() {
@@ -302,6 +303,9 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
+        if let Some(arrays) = arrays {
+            check.teach_at_commit(&mut self.lessons, arrays);
+        }
         let names = self.arrays.names();
         let (verdict, warning) =
             verdict::reach(&self.comm, &check, &mut self.lessons, &names, watch::is_race())?;

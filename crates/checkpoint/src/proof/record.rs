@@ -88,6 +88,8 @@ pub struct Trial {
     pub passes: u32,
     /// That of the first.
     pub look: Look,
+    /// The arrays of the first that has run on to the next commit.
+    pub at_commit: Option<BTreeMap<String, Digest>>,
 }
 
 /// What the checks so far have shown.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shoal::{Communicator, InPlace, Operation};
 
 use super::check::Check;
-use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE};
+use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE};
 use super::record::{Lessons, Rehearsal};
 use crate::error::Result;
 use crate::image::checksum;
@@ -23,9 +23,17 @@ pub enum Verdict {
     Refused(String),
 }
 
-pub fn has_enough_passes(lessons: &Lessons, is_race: bool) -> bool {
+fn missing_passes(lessons: &Lessons, is_race: bool) -> u32 {
     let needed = if is_race { AGREEING_PASSES_IN_A_RACE } else { AGREEING_PASSES };
-    lessons.trial.as_ref().is_some_and(|it| it.passes >= needed)
+    needed.saturating_sub(lessons.trial.as_ref().map_or(0, |it| it.passes))
+}
+
+/// Whether this rank wants another fresh pass, without running on to the commit first.
+pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
+    let runs_on = u32::from(is_race && check.depth() < CHANGES_IN_A_RACE);
+    !lessons.is_erratic
+        && missing_passes(lessons, is_race) > runs_on
+        && !check.finding(&lessons.varying, is_race).suspects.is_empty()
 }
 
 fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
@@ -73,17 +81,17 @@ pub fn reach(
         finding.excused.append(&mut finding.suspects);
     }
     let has_suspects = !finding.suspects.is_empty();
-    let is_sure = has_suspects && has_enough_passes(lessons, is_race);
+    let is_sure = has_suspects && missing_passes(lessons, is_race) == 0;
     if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
-    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful].map(u8::from);
+    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.head.moved.is_empty()].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let verdict = match any {
         [1, ..] => return Ok((Verdict::Repeat, None)),
-        [_, 1, 0] => Verdict::Proved,
+        [_, 1, 0, _] => Verdict::Proved,
         _ if lessons.is_erratic => Verdict::Proved,
-        [.., is_doubtful] => Verdict::Open { needs_commit: is_doubtful == 1 },
+        [.., is_doubtful, has_moved] => Verdict::Open { needs_commit: is_doubtful + has_moved > 0 },
     };
     let is_due = !finding.excused.is_empty() && !lessons.has_warned;
     let warning = first_of(comm, is_due.then(|| warning(comm, &finding.excused, lessons.is_erratic)))?;

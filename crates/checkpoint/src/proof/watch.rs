@@ -10,7 +10,7 @@ use shoal::link;
 use super::counters::{self, Find};
 use super::limits::{AGREEING_PASSES, COARSE_TICK, LONGEST_SHAKE, READY_POLL, READY_WAIT, SHAKEN_CALLS};
 use super::record::{Moment, Rehearsal};
-use super::verdict::has_enough_passes;
+use super::verdict::is_repeat_due;
 use super::{Proof, Stage};
 use crate::draw_id;
 use crate::error::Result;
@@ -91,11 +91,8 @@ impl Proof<'_> {
             self.get_ready_if_done()?;
         }
         let (Stage::Checking(check), Some(_)) = (&self.stage, &self.readiness) else { return Ok(()) };
-        let is_race = is_race();
-        let has_suspects =
-            !self.lessons.is_erratic && !check.finding(&self.lessons.varying, is_race).suspects.is_empty();
         // Starting again here repeats no more than the fault has. The verdict waits until the ranks meet.
-        if !has_suspects || has_enough_passes(&self.lessons, is_race) {
+        if !is_repeat_due(check, &self.lessons, is_race()) {
             set(is_shaken);
         } else if self.are_all_ready(!was_ready)? {
             self.repeat()

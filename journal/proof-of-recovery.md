@@ -1,0 +1,36 @@
+# Each recovery proves itself
+
+**The problem.** A model that forgets to protect something ends on wrong bits after a fault, with status 0. A first port of MITgcm forgot two variables. A model that read on in its forcing gave 720 for 1395.
+Once every rank starts afresh, a survivor's memory no longer hides any of that. [The design](../docs/design/proof.md) says what was built.
+
+## The options
+
+| Way | Sees | Why it lost, or won |
+|---|---|---|
+| **Replay:** go back to commit n - 1, compute n again, compare | A whole interval, wherever the fault came | It runs the model behind a confirmed commit. The prototype turned the records `10 20 30 40` into `10 20 20 30 40`. To leave no trace needs a private copy of the file system for a model that may rename, truncate and read its own output. Not built |
+| **Hashes of the messages** after each commit | What reaches a message before the fault | Calls cannot be paired: the first pass gathers its output after the commit, and a fresh one broadcasts its set-up. Buffers that are only partly filled hold old data in one and zeroes in the other. It misses state that stays on its rank, and costs every message. Not built |
+| **Repeat the interval after the next commit** | State that changes all the time | It misses state that changed once before the restored checkpoint, and commits a wrong state first. Each recovery costs an interval, and repeats what the model writes just before a commit. Kept as the fall-back, and as `--rehearse` |
+| **Digests of the protected arrays** after each commit | What reaches a protected array before the fault | Chosen. It repeats nothing, judges before the next commit, and names an array. The model's own counter pairs the passes |
+
+## What went wrong on the way
+
+- **Two fresh passes that agree prove little.** With two senders and one wildcard they agree half the time. With 6 passes and random delays, the test of wildcards still refused a right model in its third run.
+  Now 8 passes must agree, and if the record is short the last two run on to the commit, where they have been through many more races. The cost falls only on a job that is about to be refused.
+- **The first change of a counter can come before any work.** `do step = first, last` counts up first. With a halo exchange after the restore and a reduction after the commit, that refused a right model.
+  At the first change an array now counts only if the first pass had changed it.
+- **A model that commits at the top of its loop** commits the restored state again at once. That commit is no place for a verdict, so the record is carried over to it.
+- **An array that is named again may be elsewhere between commits.** The old address may hold anything, and not the same after a restart. Such an array can pass a look, but can fail only at a commit.
+- **A sum of the values cannot tell rounding from an error** in a field whose land points hold 1e36. The digest sums the bits instead, which measures in units of the last place.
+- **A clock cannot keep the budget.** On a busy machine it charges the record for the time that others had the core. Costs are reckoned from the counts of calls and bytes.
+
+## What it cannot see
+
+- State that never reaches a protected array, such as a mean that only goes to the output. None of the four ways sees that unless it is sent.
+- State that reaches one only later than the fault came, such as a forcing that is read once a day. `--rehearse` covers two whole intervals.
+- State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
+- State that only the lost node's ranks had, and that had reached no other rank. Their records went with their keepers.
+- Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
+- A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
+- A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.
+
+A model is refused wrongly if it is meant to compute other values after a restart, and always the same ones, as when it takes one Euler step to start a leapfrog. It needs `SHOAL_PROOF=off`.
