@@ -5,6 +5,7 @@
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
 pub mod arguments;
+pub mod beginning;
 mod biased;
 pub mod bookmarks;
 mod crc;
@@ -23,7 +24,6 @@ pub mod guest_book;
 mod hints;
 pub mod hwloc;
 mod interception;
-pub mod jump;
 pub mod launch;
 pub mod libfabric;
 mod library;
@@ -46,11 +46,13 @@ mod racy;
 pub mod range_lock;
 mod reduction;
 mod region;
+pub mod relay;
 pub mod room;
 mod scatter;
 mod scope;
 pub mod segment;
 mod sibling;
+pub mod slot;
 pub mod socket;
 mod splice;
 mod token;
@@ -65,7 +67,7 @@ pub mod unwinding;
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
 pub use lines::{Line, Lines};
-pub use loan::Loan;
+pub use loan::{Bytes, Loan};
 pub use mapped_file::MappedFile;
 pub use mapping::drop_with_pages;
 pub use racy::RaceFreedom;

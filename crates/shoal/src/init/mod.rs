@@ -306,7 +306,7 @@ fn join_under(
 pub fn conclude(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
     if pmi.rank() == 0 {
         Input::publish(pmi)?;
-        pmi.put(STARTED_KEY, "1")?;
+        pmi.put(STARTED_KEY, if crate::link::is_keeper() { shoal_pmi::KEEPERS } else { "1" })?;
     }
     pmi.fence()
 }
@@ -363,6 +363,10 @@ fn hand_over(
     processes: usize,
     is_needed: bool,
 ) {
+    // The keepers see for themselves how their models end.
+    if crate::link::is_kept() {
+        return;
+    }
     let lever = Task::find(processes > 1)
         .filter(|task| task.hides_crashes && (processes > 1 || is_needed))
         .map(|task| task.lever);
