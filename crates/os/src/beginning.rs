@@ -12,18 +12,28 @@ use std::{env, fs, io};
 use rustix::process::{Resource, Rlimit, getrlimit};
 
 use crate::arguments;
+use crate::open_files::{OpenFile, borrow, list_regular};
 use crate::launch::{start_bound, start_with_file_limit};
 
 struct Beginning {
     directory: Option<PathBuf>,
     file_limit: Rlimit,
     input_position: u64,
+    /// The other files that were open only for reading, as by `3< input`, and their places.
+    inputs: Vec<(OpenFile, u64)>,
 }
 
 static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
     directory: env::current_dir().ok(),
     file_limit: getrlimit(Resource::Nofile),
     input_position: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
+    inputs: list_regular("".as_ref())
+        .into_iter()
+        .flatten()
+        .filter(|file| file.descriptor > libc::STDERR_FILENO && !file.is_writable())
+        .filter_map(|file| Some((rustix::fs::tell(borrow(file.descriptor)).ok()?, file)))
+        .map(|(offset, file)| (file, offset))
+        .collect(),
 });
 
 #[used]
@@ -38,6 +48,17 @@ pub extern "C" fn note() {
 /// Where standard input stood, if that is a file.
 pub fn input_position() -> u64 {
     BEGINNING.input_position
+}
+
+/// A child shares the places of the files that it inherits. This puts back those that the last one has read.
+pub fn rewind_inputs() -> io::Result<()> {
+    for (file, offset) in &BEGINNING.inputs {
+        let descriptor = borrow(file.descriptor);
+        if rustix::fs::fstat(descriptor).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.device, file.inode)) {
+            rustix::fs::seek(descriptor, rustix::fs::SeekFrom::Start(*offset))?;
+        }
+    }
+    Ok(())
 }
 
 /// The variables with which the process was started, whatever it has set since.

@@ -20,7 +20,8 @@ use crate::exit::objects::{self, Listing, Object};
 /// The words that a call passes in registers. A handler may change them.
 pub(crate) type Arguments = [usize; 6];
 
-/// Runs just before a call, perhaps in a signal handler. With `Some`, the call is not made and returns that.
+/// Runs just before a call, perhaps in a signal handler. With `Some`, the call is not made and returns that, with the
+/// handler's `errno`.
 pub(crate) type Handler = unsafe fn(&mut Arguments) -> Option<isize>;
 
 /// A function that can be intercepted.
@@ -88,10 +89,35 @@ pub(crate) fn intercept(imports: &'static [&'static Import]) {
     });
     PROCESS.store(std::process::id(), Release);
     let mut state = STATE.lock().expect("nothing panics under it");
-    state.imports.extend(all().filter(|import| import.real.load(Acquire) != 0));
+    let is_new = |new: &&Import| new.real.load(Acquire) != 0 && !state.imports.iter().any(|old| old.name == new.name);
+    let new = Vec::from_iter(all().filter(is_new));
+    state.imports.extend(new);
     state.done.clear();
     drop(state);
     reach_new_objects();
+}
+
+/// From now on those calls go straight to their functions again.
+pub(crate) fn release(imports: &[&Import]) {
+    let mut state = STATE.lock().expect("nothing panics under it");
+    let before = state.imports.len();
+    state.imports.retain(|old| !imports.iter().any(|import| import.name == old.name));
+    if state.imports.len() == before {
+        return;
+    }
+    drop(state);
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        for (name, slot) in object.imports() {
+            if let Some(import) = imports.iter().find(|import| import.name == name) {
+                replace(object, slot, |present| present == import.stub as usize, import.real.load(Acquire));
+            }
+        }
+    });
+}
+
+/// False in a child from `fork`.
+pub(crate) fn is_own_process() -> bool {
+    PROCESS.load(Acquire) == std::process::id()
 }
 
 /// No handler sees the calls that this thread makes in `work`.
@@ -108,28 +134,33 @@ fn reach_new_objects() {
         if std::mem::replace(&mut state.unloadings, object.unloadings()) != object.unloadings() {
             state.done.clear();
         }
-        if state.done.contains(&object.span().start) {
+        if state.done.contains(&object.span().start) || is_shoal(object) {
             return;
         }
         state.done.push(object.span().start);
         for (name, slot) in object.imports() {
             if let Some(import) = state.imports.iter().find(|import| import.name == name) {
-                divert(object, slot, import);
+                // One that is yet to be bound points into its own object. One that has some other function is left alone.
+                let is_plain = |present| present == import.real.load(Acquire) || object.span().contains(&present);
+                replace(object, slot, is_plain, import.stub as usize);
             }
         }
     });
 }
 
-/// Leaves a slot alone that has been given some other function. One that is yet to be bound points into its own object.
-fn divert(object: &Object, slot: usize, import: &Import) {
+/// Its own shared library, and not an executable that it is linked into.
+pub(crate) fn is_shoal(object: &Object) -> bool {
+    object.is_named("lib") && object.span().contains(&(is_shoal as *const () as usize))
+}
+
+fn replace(object: &Object, slot: usize, is_old: impl Fn(usize) -> bool, function: usize) {
     let mut writable = object.headers().iter().filter(|it| it.p_flags & libc::PF_W != 0);
     if !writable.any(|it| object.place(it.p_vaddr, it.p_memsz).contains(&slot)) {
         return;
     }
     // SAFETY: a slot is an aligned word, and its object stays while the loader's list is locked.
     let word = unsafe { AtomicUsize::from_ptr(ptr::with_exposed_provenance_mut(slot)) };
-    let (present, stub) = (word.load(Acquire), import.stub as usize);
-    if present == stub || present != import.real.load(Acquire) && !object.span().contains(&present) {
+    if !is_old(word.load(Acquire)) {
         return;
     }
     let page_of = |address: usize| address - address % rustix::param::page_size();
@@ -140,7 +171,7 @@ fn divert(object: &Object, slot: usize, import: &Import) {
         !is_sealed || unsafe { mprotect(ptr::with_exposed_provenance_mut(page_of(slot)), 1, access) }.is_ok()
     };
     if allow(MprotectFlags::READ | MprotectFlags::WRITE) {
-        word.store(stub, Release);
+        word.store(function, Release);
         allow(MprotectFlags::READ);
     }
 }
@@ -152,7 +183,7 @@ unsafe extern "C" fn decide(arguments: &mut Arguments, import: &Import) -> usize
     }
     let is_seen = crate::process::is_program_thread()
         && !IS_UNSEEN.get()
-        && PROCESS.load(Acquire) == std::process::id();
+        && is_own_process();
     // SAFETY: the arguments are those of the function that the handler was written for. A thread's `errno` is always there.
     unsafe {
         let errno = *libc::__errno_location();
@@ -165,7 +196,7 @@ unsafe extern "C" fn decide(arguments: &mut Arguments, import: &Import) -> usize
     import.real.load(Acquire)
 }
 
-/// Where every stub goes, with its [`Import`] in a scratch register. None of the functions takes a floating-point argument.
+/// Where every stub goes, with its [`Import`] in a scratch register.
 #[unsafe(naked)]
 pub(crate) unsafe extern "C" fn enter() {
     #[cfg(target_arch = "x86_64")]
@@ -173,7 +204,13 @@ pub(crate) unsafe extern "C" fn enter() {
         ".cfi_startproc",
         "push rax; push r9; push r8; push rcx; push rdx; push rsi; push rdi",
         ".cfi_adjust_cfa_offset 56",
-        "mov rdi, rsp; mov rsi, r11; call {}; mov r11, rax",
+        "mov rdi, rsp; mov rsi, r11; sub rsp, 128",
+        ".cfi_adjust_cfa_offset 128",
+        ".irp n, 0, 1, 2, 3, 4, 5, 6, 7; movups [rsp + 16 * \\n], xmm\\n; .endr",
+        "call {}; mov r11, rax",
+        ".irp n, 0, 1, 2, 3, 4, 5, 6, 7; movups xmm\\n, [rsp + 16 * \\n]; .endr",
+        "add rsp, 128",
+        ".cfi_adjust_cfa_offset -128",
         "pop rdi; pop rsi; pop rdx; pop rcx; pop r8; pop r9; pop rax",
         ".cfi_adjust_cfa_offset -56",
         "jmp r11",
@@ -185,7 +222,12 @@ pub(crate) unsafe extern "C" fn enter() {
         ".cfi_startproc",
         "stp x0, x1, [sp, #-64]!; stp x2, x3, [sp, #16]; stp x4, x5, [sp, #32]; str x30, [sp, #48]",
         ".cfi_adjust_cfa_offset 64; .cfi_rel_offset x30, 48",
-        "mov x0, sp; mov x1, x9; bl {}; mov x16, x0",
+        "mov x0, sp; mov x1, x9",
+        "stp q0, q1, [sp, #-128]!; stp q2, q3, [sp, #32]; stp q4, q5, [sp, #64]; stp q6, q7, [sp, #96]",
+        ".cfi_adjust_cfa_offset 128",
+        "bl {}; mov x16, x0",
+        "ldp q6, q7, [sp, #96]; ldp q4, q5, [sp, #64]; ldp q2, q3, [sp, #32]; ldp q0, q1, [sp], #128",
+        ".cfi_adjust_cfa_offset -128",
         "ldr x30, [sp, #48]; ldp x4, x5, [sp, #32]; ldp x2, x3, [sp, #16]; ldp x0, x1, [sp], #64",
         ".cfi_adjust_cfa_offset -64; .cfi_restore x30",
         "br x16",

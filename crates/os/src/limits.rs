@@ -184,8 +184,7 @@ pub(crate) const INDEXED_VALUES_PER_PART: usize = 12;
 /// A Fortran unit or a C stream that stays locked for this long is taken to be locked for good.
 pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The stack of the thread that finds that out.
-pub const UNIT_PROBE_STACK_BYTES: usize = 256 << 10;
+
 
 /// It is lowered only if so many numbers below it stay free.
 pub const FREE_DESCRIPTORS: usize = 8;

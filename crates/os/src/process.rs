@@ -224,3 +224,14 @@ pub fn children(process: &str) -> Vec<rustix::process::Pid> {
         threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
     lists.split_whitespace().filter_map(|pid| rustix::process::Pid::from_raw(pid.parse().ok()?)).collect()
 }
+
+/// When a process began, which is named as in `/proc`.
+pub fn start_time(process: &str) -> Option<std::time::SystemTime> {
+    /// Counted from the state, which follows the name.
+    const FIELD: usize = 19;
+    let facts = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    let ticks: u64 = facts.rsplit_once(") ")?.1.split(' ').nth(FIELD)?.parse().ok()?;
+    let after_boot = Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32;
+    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
+    Some(std::time::SystemTime::now() - uptime.saturating_sub(after_boot))
+}

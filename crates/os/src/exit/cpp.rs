@@ -214,12 +214,6 @@ fn for_each_mapping(mut visit: impl FnMut(Range<usize>)) {
     }
 }
 
-pub(crate) fn mapping_around(address: usize) -> Option<Range<usize>> {
-    let mut found = None;
-    for_each_mapping(|mapping| found = found.take().or(mapping.contains(&address).then_some(mapping)));
-    found
-}
-
 /// A line of the process's `maps`, if it is of a private, writable mapping.
 pub(crate) fn parse_mapping(line: &[u8]) -> Option<Range<usize>> {
     let (start, end) = line.utf8_chunks().next()?.valid().split_once(" rw-p")?.0.split_once('-')?;

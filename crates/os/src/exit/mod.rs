@@ -50,7 +50,7 @@ pub use self::appeal::{has_appeal, is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
 pub use self::call_site::{call_site, last_call_site};
-pub(crate) use self::cpp::{mapping_around, parse_mapping};
+pub(crate) use self::cpp::parse_mapping;
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, forget_output, save_output};
 pub use self::shield::{hide_crash, may_call, raise_shield};

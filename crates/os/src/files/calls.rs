@@ -1,12 +1,14 @@
 //! The C library's calls that open a file or change a name, in the few forms that they have in common.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, OsStr, c_int};
 use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::ptr;
 
 use libc::{AT_FDCWD, O_APPEND, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
-use super::changes;
+use super::{changes, setup};
 use crate::interception::{Arguments, Import, imports};
 
 pub static CALLS: &[&Import] = imports! {
@@ -41,6 +43,32 @@ pub static CALLS: &[&Import] = imports! {
     c"renameat2" => rename_at,
 };
 
+/// Only a set-up that works on drafts needs these too.
+pub static CALLS_OF_A_SETUP: &[&Import] = imports! {
+    c"access" => look::<0>,
+    c"stat" => look::<0>,
+    c"stat64" => look::<0>,
+    c"lstat" => look::<0>,
+    c"lstat64" => look::<0>,
+    c"__xstat" => look::<1>,
+    c"__xstat64" => look::<1>,
+    c"__lxstat" => look::<1>,
+    c"__lxstat64" => look::<1>,
+    c"fstatat" => look_at,
+    c"fstatat64" => look_at,
+    c"faccessat" => look_at,
+    c"statx" => look_at,
+    c"write" => write,
+    c"writev" => write,
+    c"pwrite" => write,
+    c"pwrite64" => write,
+    c"ftruncate" => write,
+    c"ftruncate64" => write,
+    c"fdopen" => |arguments| write(arguments).map(|_| 0),
+    c"sendfile" => write,
+    c"sendfile64" => write,
+};
+
 pub enum Call<'a> {
     /// With the flags of `open`.
     Open(Name<'a>, c_int),
@@ -48,12 +76,16 @@ pub enum Call<'a> {
     /// A folder or a link is made.
     Add(Name<'a>),
     Rename(Name<'a>, Name<'a>),
+    Look(Name<'a>),
+    Write(c_int),
 }
 
 /// An argument that is a path, and the folder from which that starts.
 pub struct Name<'a> {
     folder: c_int,
     path: &'a mut usize,
+    /// The C library will write the file by itself, with no call that can be intercepted.
+    pub hides_writes: bool,
 }
 
 /// Room for any path that the kernel takes.
@@ -61,17 +93,35 @@ pub type PathBuffer = [u8; libc::PATH_MAX as usize];
 
 impl<'a> Name<'a> {
     fn new(path: &'a mut usize) -> Self {
-        Self { folder: AT_FDCWD, path }
+        Self::at(AT_FDCWD as usize, path)
     }
 
     fn at(folder: usize, path: &'a mut usize) -> Self {
-        Self { folder: folder as c_int, path }
+        Self { folder: folder as c_int, path, hides_writes: false }
+    }
+
+    fn hiding_writes(self) -> Self {
+        Self { hides_writes: true, ..self }
+    }
+
+    /// Has the call take this path instead, which must be absolute and outlast it.
+    pub fn replace(self, path: &CStr) {
+        *self.path = path.as_ptr().expose_provenance();
+    }
+
+    /// The one spelling of it, whether the file is there or not. A last symbolic link is followed if the call `follows` it.
+    pub fn resolved(&self, follows: bool) -> Option<PathBuf> {
+        let mut buffer = [0; _];
+        let path = Path::new(OsStr::from_bytes(self.absolute(&mut buffer)?.to_bytes()));
+        let target = if follows { path.canonicalize().ok() } else { None };
+        target.or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
     }
 
     /// It does not allocate. `None` for a path that the call will refuse, or one that is too long once it is absolute.
     pub fn absolute<'b>(&self, buffer: &'b mut PathBuffer) -> Option<&'b CStr> {
         // SAFETY: the program has passed it as a path.
-        let path = (*self.path != 0).then(|| unsafe { text(*self.path) })?.to_bytes_with_nul();
+        let path = (*self.path != 0).then(|| unsafe { text(*self.path) })?;
+        let path = Some(path).filter(|path| !path.is_empty())?.to_bytes_with_nul();
         let mut length = 0;
         if path[0] != b'/' {
             let mut link = [0; 40];
@@ -95,7 +145,23 @@ unsafe fn text<'a>(address: usize) -> &'a CStr {
 
 fn handle(call: Call) -> Option<isize> {
     changes::note(&call);
-    None
+    Some(setup::divert(call)?.unwrap_or_else(|cause| {
+        // SAFETY: a thread's `errno` is always there.
+        unsafe { *libc::__errno_location() = cause.raw_os_error().unwrap_or(libc::EIO) };
+        -1
+    }))
+}
+
+fn look<const PATH: usize>(arguments: &mut Arguments) -> Option<isize> {
+    handle(Call::Look(Name::new(&mut arguments[PATH])))
+}
+
+fn look_at([folder, path, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Look(Name::at(*folder, path)))
+}
+
+fn write([descriptor, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Write(*descriptor as c_int))
 }
 
 fn open([path, flags, ..]: &mut Arguments) -> Option<isize> {
@@ -111,7 +177,7 @@ fn create([path, ..]: &mut Arguments) -> Option<isize> {
 }
 
 fn truncate([path, ..]: &mut Arguments) -> Option<isize> {
-    handle(Call::Open(Name::new(path), O_WRONLY))
+    handle(Call::Open(Name::new(path).hiding_writes(), O_WRONLY))
 }
 
 unsafe fn open_stream([path, mode, ..]: &mut Arguments) -> Option<isize> {
@@ -127,7 +193,8 @@ unsafe fn open_stream([path, mode, ..]: &mut Arguments) -> Option<isize> {
         b'x' => flags | O_EXCL,
         _ => flags,
     });
-    handle(Call::Open(Name::new(path), flags))
+    // It fails with a null pointer.
+    handle(Call::Open(Name::new(path).hiding_writes(), flags)).map(|_| 0)
 }
 
 fn rename_at([from_folder, from, to_folder, to, ..]: &mut Arguments) -> Option<isize> {

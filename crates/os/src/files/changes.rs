@@ -2,22 +2,24 @@
 //!
 //! A file may be closed long before the commit that covers it, and no list of the kernel's then has it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, Once};
 use std::{fs, io};
 
 use super::calls::{CALLS, Call, Name};
+use super::manifest::{self, stamp};
 use super::{cannot_write, unless_pointless};
 use crate::interception::intercept;
 use crate::limits::CHANGED_NAMES_BYTES;
 use crate::open_files::{OpenFile, check};
 
-/// Each entry is a letter for its kind, a path and a zero. It never grows, since a signal handler may open a file.
+/// Each entry is a letter for its kind, the file's [`stamp`] in hexadecimal, a path and a zero. It never grows, since a signal handler may open a file.
 struct Log {
     entries: Vec<u8>,
     has_overflowed: bool,
@@ -36,8 +38,11 @@ fn log() -> MutexGuard<'static, Log> {
 
 /// Begins to note them.
 pub fn watch() {
-    log().entries.reserve_exact(CHANGED_NAMES_BYTES);
-    intercept(CALLS);
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        log().entries.reserve_exact(CHANGED_NAMES_BYTES);
+        intercept(CALLS);
+    });
 }
 
 pub fn note(call: &Call) {
@@ -48,6 +53,7 @@ pub fn note(call: &Call) {
     };
     match call {
         Call::Open(_, flags) if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0 => {}
+        Call::Look(_) | Call::Write(_) => {}
         Call::Open(name, _) => note(WRITTEN, name),
         Call::Remove(name) | Call::Add(name) => note(NAMED, name),
         Call::Rename(from, to) => {
@@ -57,51 +63,64 @@ pub fn note(call: &Call) {
     }
 }
 
-impl Log {
-    fn entries(entries: &[u8]) -> impl DoubleEndedIterator<Item = (u8, &[u8])> {
-        entries
-            .split(|&byte| byte == 0)
-            .filter_map(|entry| entry.split_first())
-            .map(|(&kind, path)| (kind, path))
-    }
+const STAMP_DIGITS: usize = 16;
 
+fn entries(bytes: &[u8]) -> impl DoubleEndedIterator<Item = (u8, &Path, u64)> {
+    bytes.split(|&byte| byte == 0).filter_map(|entry| {
+        let (&kind, rest) = entry.split_first()?;
+        let (digits, path) = rest.split_at(STAMP_DIGITS);
+        Some((kind, OsStr::from_bytes(path).as_ref(), u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?))
+    })
+}
+
+impl Log {
     fn add(&mut self, kind: u8, path: &CStr) {
         /// A model opens the same few files again and again. Looking further back would slow one that opens thousands.
         const RECENT: usize = 64;
-        if Self::entries(&self.entries).rev().take(RECENT).any(|entry| entry == (kind, path.to_bytes())) {
+        let mut recent = entries(&self.entries).rev().take(RECENT);
+        if self.entries.capacity() == 0 || recent.any(|it| (it.0, it.1.as_os_str().as_bytes()) == (kind, path.to_bytes())) {
             return;
         }
-        if self.entries.len() + path.count_bytes() + 2 > self.entries.capacity() {
+        drop(recent);
+        if self.entries.len() + STAMP_DIGITS + path.count_bytes() + 2 > self.entries.capacity() {
             self.has_overflowed = true;
             return;
         }
-        self.entries.push(kind);
+        let _ = write!(self.entries, "{}{:0STAMP_DIGITS$x}", char::from(kind), stamp(path));
         self.entries.extend(path.to_bytes_with_nul());
     }
 }
 
-/// Syncs those, and the files that are `closed`, with their folders. The `open` files are the caller's to sync.
-pub fn sync(closed: Vec<PathBuf>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
-    let (entries, has_overflowed) = {
-        let mut log = log();
-        (Vec::from_iter(log.entries.drain(..)), std::mem::take(&mut log.has_overflowed))
-    };
-    if has_overflowed {
+/// Empties the log. Each kind and path comes once, with its first stamp.
+fn take() -> BTreeMap<(u8, PathBuf), u64> {
+    let mut log = log();
+    let all = entries(&log.entries).rev().map(|(kind, path, stamp)| ((kind, path.into()), stamp)).collect();
+    log.entries.clear();
+    all
+}
+
+/// The same for a set-up, which is run again and so need not be synced.
+pub fn take_paths() -> Vec<PathBuf> {
+    log().has_overflowed = false;
+    take().into_keys().map(|(_, path)| path.canonicalize().unwrap_or(path)).collect()
+}
+
+/// Syncs those, and the files that are `closed`, with their folders, and enters them in the manifest. The `open` files are the
+/// caller's to sync.
+pub fn sync(closed: Vec<(PathBuf, u64)>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
+    let mut all = take();
+    all.extend(closed.into_iter().map(|(path, stamp)| ((WRITTEN, path), stamp)));
+    if std::mem::take(&mut log().has_overflowed) {
         rustix::fs::sync();
     }
-    let noted = Log::entries(&entries).map(|(kind, path)| (kind, OsStr::from_bytes(path).into()));
     let mut folders = BTreeSet::new();
-    for (kind, path) in
-        BTreeSet::<(u8, PathBuf)>::from_iter(noted.chain(closed.into_iter().map(|it| (WRITTEN, it))))
-    {
-        if path.iter().any(|name| name == spared) {
-            continue;
-        }
+    for ((kind, path), before) in all.into_iter().filter(|it| !it.0.1.iter().any(|name| name == spared)) {
         // A symbolic link may lead to a new file in another folder.
         let target = if kind == NAMED { None } else { fs::canonicalize(&path).ok() };
         if let Some(target) = &target {
             sync_contents(target, kind == MOVED_HERE, open).map_err(|cause| cannot_write(target, cause))?;
         }
+        manifest::current().update(target.as_ref().unwrap_or(&path), before);
         let name = target.filter(|_| kind == WRITTEN).unwrap_or(path);
         folders.extend(name.parent().map(Path::to_owned));
     }

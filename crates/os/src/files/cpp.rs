@@ -72,8 +72,8 @@ impl Buffer {
     }
 }
 
-/// Those that hold text for these files, or for standard output or error. Any that lie in `dead` memory are forgotten for good.
-pub fn unwritten(files: &[OpenFile], dead: &Range<usize>) -> io::Result<Vec<Buffer>> {
+/// Those that hold text for these files, or for standard output or error.
+pub fn unwritten(files: &[OpenFile]) -> io::Result<Vec<Buffer>> {
     let files =
         files.iter().map(|file| (file.descriptor, file.inode)).filter(|it| it.0 > libc::STDERR_FILENO);
     let streams = Vec::from_iter(
@@ -98,7 +98,6 @@ pub fn unwritten(files: &[OpenFile], dead: &Range<usize>) -> io::Result<Vec<Buff
         let buffers_of = |stream| found.iter().filter(move |it| it.0 == stream).map(|it| it.1).collect();
         known.extend(new.iter().map(|&stream| (stream, buffers_of(stream))));
     }
-    known.values_mut().for_each(|buffers| buffers.retain(|it| !dead.contains(&it.address)));
     let has_text = |it: &&Buffer| {
         memory.read::<[usize; 2]>(it.address + it.class.text).is_some_and(|[start, end]| start < end)
     };

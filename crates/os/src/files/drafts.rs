@@ -169,7 +169,8 @@ impl Drafts {
 
     /// Moves all descriptors of the file to a copy, if it is one that the program has yet to write.
     fn write(&mut self, descriptor: RawFd) -> Outcome {
-        let Ok(facts) = fstat(borrow(descriptor)) else { return Ok(None) };
+        let facts = Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty()).map(|it| fstat(borrow(it)));
+        let Some(Ok(facts)) = facts else { return Ok(None) };
         let Some(path) = self.unwritten.remove(&(facts.st_dev, facts.st_ino)) else { return Ok(None) };
         if !self.all.get(&path).is_some_and(|draft| draft.path.exists()) {
             fs::copy(&path, self.begin(&path, Origin::Copy))?;

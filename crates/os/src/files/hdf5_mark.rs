@@ -12,9 +12,7 @@ const CHECKED_BYTES: usize = 44;
 /// Does what `h5clear -s` does, if the file is of that kind. Several ranks may do it at once.
 pub fn clear(path: &Path) -> io::Result<()> {
     let mut block = [0; CHECKED_BYTES + 4];
-    let is_open = crate::open_files::list_regular("".as_ref())?.iter().any(|file| file.path == path);
-    if is_open
-        || File::open(path).and_then(|file| file.read_exact_at(&mut block, 0)).is_err()
+    if File::open(path).and_then(|file| file.read_exact_at(&mut block, 0)).is_err()
         || !block.starts_with(START)
         || block[START.len()] == 0
     {

@@ -3,81 +3,88 @@
 //!
 //! [`sync_all`] goes from the outermost buffer to the disk: Python's objects, the libraries of NetCDF and HDF5, C++'s streams,
 //! C's streams, Fortran's units, the open files, and those that have been closed. It loads no library.
+//!
+//! After a fault the program starts afresh, and its [`setup`] must not undo any of that.
 
 mod calls;
 mod changes;
 mod cpp;
+mod drafts;
 mod formats;
+mod hdf5_mark;
 pub(crate) mod hold;
+mod manifest;
+mod places;
 mod python;
+pub mod setup;
 
 use std::ffi::OsStr;
-use std::ops::Range;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
-use std::sync::{Mutex, Once};
+use std::sync::Mutex;
 use std::{io, mem};
 
 use self::formats::Libraries;
+pub use self::manifest::Manifest;
+use self::manifest::stamp;
 use self::python::Python;
 use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
 use crate::interception::unseen;
 use crate::limits::{REST_TIMEOUT, UNIT_TIMEOUT};
-use crate::open_files::{OpenFile, cannot_write, check, list_regular, outputs};
+use crate::open_files::{OpenFile, cannot_write, check, list_regular};
 
-/// The files that were open for writing at the last commit, and whether their names are on the disk.
-static OPEN_BEFORE: Mutex<Vec<(u64, PathBuf, bool)>> = Mutex::new(Vec::new());
+/// A file that was open for writing at the last commit, or as the loop began.
+struct Earlier {
+    inode: u64,
+    path: PathBuf,
+    stamp: u64,
+    is_name_synced: bool,
+}
 
-/// From now on a commit also covers the files that are closed before it.
-pub fn watch() -> io::Result<()> {
-    static ONCE: Once = Once::new();
-    ONCE.call_once(changes::watch);
-    let open = outputs(OsStr::new(""))?.map(|file| (file.inode, file.path, false));
-    OPEN_BEFORE.lock().expect("nothing panics under it").extend(open);
-    Ok(())
+static EARLIER: Mutex<Vec<Earlier>> = Mutex::new(Vec::new());
+
+fn note_open(open: &[OpenFile], is_name_synced: bool) {
+    let describe = |it: &OpenFile| Earlier { inode: it.inode, path: it.path.clone(), stamp: stamp(&it.path), is_name_synced };
+    *EARLIER.lock().expect("nothing panics under it") = open.iter().filter(|it| it.is_output()).map(describe).collect();
 }
 
 /// Writes out what any language or library has buffered, and syncs every regular file that has been written since the last call.
 /// Those in a folder with the name `spared` are left alone. An error names the file.
 ///
 /// All ranks call it, since it makes collective calls for parallel files.
-pub fn sync_all(spared: &OsStr) -> io::Result<()> {
-    sync(spared, true, &(0..0))
-}
-
-/// The same for a rank that has jumped out of a pass, with its stack down to `top`. The libraries may have been left half way.
-pub fn sync_after_a_jump(spared: &OsStr, top: usize) -> io::Result<()> {
-    let stack = crate::exit::mapping_around(top).map_or(top, |stack| stack.start)..top;
-    sync(spared, false, &stack)
-}
-
-fn sync(spared: &OsStr, with_libraries: bool, dead: &Range<usize>) -> io::Result<()> {
+pub fn sync_all(spared: &OsStr) -> io::Result<Manifest> {
     unseen(|| {
         let open = list_regular(spared)?;
-        let outputs = Vec::from_iter(open.iter().filter(|file| file.is_output()).cloned());
-        // NetCDF, HDF5 and Python write straight to a descriptor.
-        let (units, mut bare) = (Units::find(), Vec::new());
-        for file in outputs.iter().filter(|file| file.descriptor > libc::STDERR_FILENO) {
-            if streams_of(file.descriptor).is_empty()
-                && units.as_ref().is_none_or(|it| it.unit_of(file).is_none())
-            {
-                bare.push(file);
-            }
-        }
-        let python = Python::lock();
-        if let Some(python) = &python {
-            let descriptors = Vec::from_iter(bare.iter().map(|file| file.descriptor));
-            python.flush(&descriptors).map_err(|(descriptor, cause)| blame(descriptor, cause))?;
-        }
-        if with_libraries {
-            flush_libraries(&bare, &open)?;
-        }
-        flush_cpp(&outputs, dead)?;
-        drop(python);
-        flush_streams(&outputs, units.as_ref())?;
-        sync_files(outputs, &open, spared)
+        flush_all(&open)?;
+        sync_files(&open, spared)?;
+        let places = places::now(Units::find().as_ref());
+        Ok(Manifest { places, ..manifest::current().clone() })
     })
+}
+
+/// For a pass that has ended, and has been [synced](sync_all).
+pub fn end_loop() -> io::Result<()> {
+    unseen(places::end_loop)
+}
+
+fn flush_all(open: &[OpenFile]) -> io::Result<()> {
+    let (units, outputs) = (Units::find(), Vec::from_iter(open.iter().filter(|file| file.is_output()).cloned()));
+    // NetCDF, HDF5 and Python write straight to a descriptor.
+    let bare = Vec::from_iter(outputs.iter().filter(|file| {
+        file.descriptor > libc::STDERR_FILENO
+            && streams_of(file.descriptor).is_empty()
+            && units.as_ref().is_none_or(|units| units.unit_of(file).is_none())
+    }));
+    let python = Python::lock();
+    if let Some(python) = &python {
+        let descriptors = Vec::from_iter(bare.iter().map(|file| file.descriptor));
+        python.flush(&descriptors).map_err(|(descriptor, cause)| blame(descriptor, cause))?;
+    }
+    flush_libraries(&bare, open)?;
+    flush_cpp(&outputs)?;
+    drop(python);
+    flush_streams(&outputs, units.as_ref())
 }
 
 fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
@@ -101,13 +108,13 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
     unsafe { libraries.flush(open) }
 }
 
-fn flush_cpp(outputs: &[OpenFile], dead: &Range<usize>) -> io::Result<()> {
-    let buffers = cpp::unwritten(outputs, dead)?;
+fn flush_cpp(outputs: &[OpenFile]) -> io::Result<()> {
+    let buffers = cpp::unwritten(outputs)?;
     let Some(first) = buffers.first() else { return Ok(()) };
     let code = Vec::from_iter(buffers.iter().map(cpp::Buffer::code));
     let _hold = hold::hold_others(&code, UNIT_TIMEOUT).map_err(|cause| blame(first.descriptor, cause))?;
     // Another thread may have closed one meanwhile.
-    cpp::unwritten(outputs, dead)?.iter().try_for_each(|buffer| {
+    cpp::unwritten(outputs)?.iter().try_for_each(|buffer| {
         // SAFETY: the other threads are held.
         unless_reader_has_gone(unsafe { buffer.write_out() }).map_err(|cause| blame(buffer.descriptor, cause))
     })
@@ -141,18 +148,25 @@ fn write_out(stream: *mut libc::FILE, is_writing: bool) -> io::Result<()> {
     check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
 }
 
-fn sync_files(outputs: Vec<OpenFile>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
-    let mut before = mem::take(&mut *OPEN_BEFORE.lock().expect("nothing panics under it"));
-    for file in &outputs {
-        let is_named = before.iter().any(|it| (it.0, &it.1, it.2) == (file.inode, &file.path, true));
+fn sync_files(open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
+    let mut earlier = mem::take(&mut *EARLIER.lock().expect("nothing panics under it"));
+    let is_same = |old: &Earlier, file: &OpenFile| (old.inode, &old.path) == (file.inode, &file.path);
+    for file in open.iter().filter(|file| file.is_output()) {
+        let old = earlier.iter().find(|old| is_same(old, file));
         sync_descriptor(file)
-            .and_then(|()| if is_named { Ok(()) } else { changes::sync_path(&file.path.with_file_name("")) })
+            .and_then(|()| match old {
+                Some(old) if old.is_name_synced => Ok(()),
+                _ => changes::sync_path(&file.path.with_file_name("")),
+            })
             .map_err(|cause| cannot_write(&file.path, cause))?;
+        // A new file is among the changes. A wrapper's log is not the program's.
+        if let Some(old) = old.filter(|_| !manifest::is_inherited_log(file)) {
+            manifest::current().update(&file.path, old.stamp);
+        }
     }
-    before.retain(|it| !outputs.iter().any(|file| (it.0, &it.1) == (file.inode, &file.path)));
-    *OPEN_BEFORE.lock().expect("nothing panics under it") =
-        outputs.into_iter().map(|it| (it.inode, it.path, true)).collect();
-    changes::sync(before.into_iter().map(|it| it.1).collect(), open, spared)
+    earlier.retain(|old| !open.iter().any(|file| file.is_output() && is_same(old, file)));
+    note_open(open, true);
+    changes::sync(earlier.into_iter().map(|old| (old.path, old.stamp)).collect(), open, spared)
 }
 
 fn sync_descriptor(file: &OpenFile) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 
-use super::ledger::name_of;
+use super::manifest::{is_inherited_log, name_of};
 use crate::exit::objects::{self, Listing};
 use crate::exit::{is_stream_unused, streams_of, with_streams_of};
 use crate::fortran_runtime::Runtime;
@@ -181,7 +181,7 @@ pub fn before_reconnecting(file: &OpenFile, bytes: u64) -> io::Result<()> {
 pub fn begin_loop(open: &[OpenFile], places: Option<&[Place]>, is_written: impl Fn(&OsStr) -> bool) -> io::Result<()> {
     let (units, mut all, mut is_fortran_shared) = (Units::find(), Vec::<Early>::new(), false);
     objects::for_each(Listing::Locked, None, &mut |object| is_fortran_shared |= object.is_named("libgfortran"));
-    for file in open.iter().filter(|file| !file.is_inherited_output()) {
+    for file in open.iter().filter(|file| !is_inherited_log(file)) {
         let (name, owner) = (name_of(&file.path), Owner::of(file, units.as_ref()));
         let index = all.iter().filter(|it| it.place.name == name).count();
         let is_output = file.is_writable() && is_written(&name);

@@ -6,19 +6,19 @@ use std::ffi::{OsStr, OsString, c_int, c_void};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{LazyLock, Mutex, MutexGuard};
-use std::time::SystemTime;
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, io};
 
 use super::calls::{CALLS, CALLS_OF_A_SETUP, Call};
 use super::drafts::{Draft, Drafts, Origin, reconnect};
-use super::ledger::{self, HOME, Ledger, name_of, stamp};
+use super::manifest::{self, HOME, Manifest, name_of, stamp};
 use super::{changes, formats, hdf5_mark, places};
 use crate::exit::objects::{self, Listing};
 use crate::interception::{intercept, release, unseen};
 use crate::open_files::{cannot_write, list_regular};
 
-/// Has the keeper's process number and the name of a [`Start`].
+/// Has the keeper's process number, the name of a [`Start`], and the time of [`Setup::since`].
 const VARIABLE: &str = "PMI_SHOAL_SETUP";
 
 /// For the commands that a set-up runs: the folder of its drafts, which goes at the loop.
@@ -36,7 +36,7 @@ pub enum Start {
 }
 
 /// What the ranks know of a file that a set-up has changed. The greatest counts.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
     /// This job has not touched it.
     Unknown,
@@ -49,6 +49,7 @@ pub enum Standing {
 /// Tells the states of files apart, by their names.
 pub type Stamps = BTreeMap<OsString, u64>;
 
+static SINCE_NS: OnceLock<u64> = OnceLock::new();
 static DRAFTS: Mutex<Option<Drafts>> = Mutex::new(None);
 
 fn drafts() -> MutexGuard<'static, Option<Drafts>> {
@@ -59,8 +60,9 @@ fn drafts() -> MutexGuard<'static, Option<Drafts>> {
 static IS_COMMAND: AtomicBool = AtomicBool::new(false);
 
 /// For a keeper: adds to its model's `variables` what has that see its set-up from the first instruction.
-pub fn announce(start: Start, variables: &mut BTreeMap<OsString, OsString>) {
-    variables.insert(VARIABLE.into(), format!("{}:{start:?}", std::process::id()).into());
+pub fn announce(start: Start, since: SystemTime, variables: &mut BTreeMap<OsString, OsString>) {
+    let since_ns = since.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    variables.insert(VARIABLE.into(), format!("{}:{start:?}:{since_ns}", std::process::id()).into());
     let mut is_linked = None;
     objects::for_each(Listing::Locked, None, &mut |object| _ = is_linked.get_or_insert(object.needs("libmpi")));
     // An interpreter would load the library only when the script has run as far as its import.
@@ -73,7 +75,7 @@ pub fn announce(start: Start, variables: &mut BTreeMap<OsString, OsString>) {
 fn preloading(others: Option<OsString>) -> Option<(OsString, OsString)> {
     let mut own = None;
     objects::for_each(Listing::Locked, None, &mut |object| {
-        if object.is_named("libmpi") && object.span().contains(&(preloading as *const () as usize)) {
+        if crate::interception::is_shoal(object) {
             own = object.file().filter(|path| !path.to_string_lossy().contains([':', ' ']));
         }
     });
@@ -88,9 +90,9 @@ static BEFORE_MAIN: extern "C" fn() = begin;
 
 extern "C" fn begin() {
     let Ok(offer) = env::var(VARIABLE) else { return };
-    let Some(start) = offer.strip_prefix(&format!("{}:", std::os::unix::process::parent_id())) else {
-        return begin_command();
-    };
+    let own = offer.strip_prefix(&format!("{}:", std::os::unix::process::parent_id()));
+    let Some((start, since_ns)) = own.and_then(|rest| rest.split_once(':')) else { return begin_command() };
+    SINCE_NS.get_or_init(|| since_ns.parse().unwrap_or(u64::MAX));
     LazyLock::force(&HOME);
     changes::watch();
     if start == format!("{:?}", Start::First) {
@@ -173,39 +175,47 @@ impl Setup {
         Ok(Self { touched: unseen(changes::take_paths).into_iter().chain(drafted).collect(), drafts })
     }
 
+    /// The time from which only this rank's wrapper and set-up have run, in nanoseconds of the calendar.
+    pub fn since(&self) -> u64 {
+        SINCE_NS.get().copied().unwrap_or(u64::MAX)
+    }
+
     /// The files whose [`Standing`] it needs to know.
     pub fn questions(&self) -> Vec<OsString> {
         self.drafts.iter().flat_map(|drafts| drafts.all.keys()).map(|path| name_of(path)).collect()
     }
 
-    /// What this rank knows of files, from its `ledger` and from the stamps that its last set-up has left.
-    pub fn standings(ledger: &Ledger, left: &Stamps) -> impl Iterator<Item = (OsString, Standing)> {
+    /// What this rank knows of files, from its `manifest` and from the stamps that its last set-up has left.
+    pub fn standings(manifest: Option<&Manifest>, left: &Stamps) -> impl Iterator<Item = (OsString, Standing)> {
         let judge = |(name, &then): (&OsString, &u64)| {
             (name.clone(), if stamp(HOME.join(name)) == then { Standing::SetUp } else { Standing::Output })
         };
-        left.iter().map(judge).chain(ledger.outputs().map(|name| (name.clone(), Standing::Output)))
+        left.iter().map(judge).chain(manifest.into_iter().flat_map(Manifest::outputs).map(|name| (name.clone(), Standing::Output)))
     }
 
-    /// Adopts the drafts that count, and gives the program's descriptors their files. `ledger` is that of the pass's checkpoint, if
-    /// it has one. Nothing but the set-up has run `since` that time.
+    /// Adopts the drafts that count, and gives the program's descriptors their files. `manifest` is that of the pass's checkpoint, if
+    /// it has one. `since_ns` is the earliest [`since`](Self::since) of any rank.
     pub fn settle(
         &self,
         standing: impl Fn(&OsStr) -> Standing,
-        ledger: Option<&Ledger>,
-        since: SystemTime,
+        manifest: Option<&Manifest>,
+        since_ns: u64,
     ) -> io::Result<()> {
         let counts = |path: &Path, draft: &Draft| match standing(&name_of(draft.former_name.as_deref().unwrap_or(path))) {
-            _ if ledger.is_some() && standing(&name_of(path)) == Standing::Output => false,
+            _ if manifest.is_some() && standing(&name_of(path)) == Standing::Output => false,
             Standing::Unknown => true,
             // What was added or moved once must not be added or moved again.
             _ if draft.origin != Origin::Nothing || draft.former_name.is_some() => false,
             Standing::SetUp => true,
-            Standing::Output => ledger.is_none(),
+            Standing::Output => manifest.is_none(),
         };
         unseen(|| {
-            if let Some(ledger) = ledger {
-                ledger.check_whole(since)?;
-                ledger.outputs().try_for_each(|name| hdf5_mark::clear(&HOME.join(name)))?;
+            if let Some(manifest) = manifest {
+                manifest.check_whole(UNIX_EPOCH + Duration::from_nanos(since_ns))?;
+                let open = list_regular("".as_ref())?;
+                let paths = manifest.outputs().map(|name| HOME.join(name));
+                let mut closed = paths.filter(|path| open.iter().all(|file| file.path != *path));
+                closed.try_for_each(|path| hdf5_mark::clear(&path).map_err(|cause| cannot_write(&path, cause)))?;
             }
             self.adopt(counts)
         })
@@ -236,16 +246,16 @@ impl Setup {
     }
 
     /// For when all ranks have settled. Returns the stamps for the next pass. An output gets none that it could have.
-    pub fn begin_loop(self, standing: impl Fn(&OsStr) -> Standing, ledger: Option<Ledger>) -> io::Result<Stamps> {
-        let is_output = |name: &OsStr| ledger.is_some() && standing(name) == Standing::Output;
+    pub fn begin_loop(self, standing: impl Fn(&OsStr) -> Standing, manifest: Option<Manifest>) -> io::Result<Stamps> {
+        let is_output = |name: &OsStr| manifest.is_some() && standing(name) == Standing::Output;
         let stamp_of = |path: &PathBuf| (name_of(path), if is_output(&name_of(path)) { u64::MAX } else { stamp(path) });
         let stamps = self.touched.iter().filter(|path| !path.is_dir()).map(stamp_of).collect();
         unseen(|| {
             let open = list_regular("".as_ref())?;
-            let is_written = |name: &OsStr| is_output(name) || ledger.as_ref().is_some_and(|it| it.outputs.contains_key(name));
-            places::begin_loop(&open, ledger.as_ref().map(|it| &it.places[..]), is_written)?;
-            super::note_open(&open);
-            *ledger::current() = ledger.clone().unwrap_or_default();
+            let is_written = |name: &OsStr| is_output(name) || manifest.as_ref().is_some_and(|it| it.outputs.contains_key(name));
+            places::begin_loop(&open, manifest.as_ref().map(|it| &it.places[..]), is_written)?;
+            super::note_open(&open, false);
+            *manifest::current() = manifest.clone().unwrap_or_default();
             drop(self.drafts);
             Ok(stamps)
         })

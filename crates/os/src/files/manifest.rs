@@ -13,19 +13,20 @@ use rustix::path::Arg;
 use serde::{Deserialize, Serialize};
 
 use super::places::Place;
+use crate::open_files::OpenFile;
 
 /// It is in users' checkpoints.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct Manifest {
     /// The files that the loop has written, by their [names](name_of), with their lengths.
     pub(super) outputs: BTreeMap<OsString, u64>,
     pub(super) places: Vec<Place>,
 }
 
-static LEDGER: Mutex<Ledger> = Mutex::new(Ledger { outputs: BTreeMap::new(), places: Vec::new() });
+static MANIFEST: Mutex<Manifest> = Mutex::new(Manifest { outputs: BTreeMap::new(), places: Vec::new() });
 
-pub(super) fn current() -> MutexGuard<'static, Ledger> {
-    LEDGER.lock().expect("nothing panics under it")
+pub(super) fn current() -> MutexGuard<'static, Manifest> {
+    MANIFEST.lock().expect("nothing panics under it")
 }
 
 /// The folder in which the program has started.
@@ -36,6 +37,13 @@ pub(super) fn name_of(path: &Path) -> OsString {
     path.strip_prefix(&*HOME).unwrap_or(path).into()
 }
 
+/// Whether it is the standard output or error that the keeper has too. Those keep their places by themselves.
+pub(super) fn is_inherited_log(file: &OpenFile) -> bool {
+    let keepers = || rustix::fs::stat(format!("/proc/{}/fd/{}", std::os::unix::process::parent_id(), file.descriptor));
+    matches!(file.descriptor, libc::STDOUT_FILENO | libc::STDERR_FILENO)
+        && keepers().is_ok_and(|it| (it.st_dev, it.st_ino) == (file.device, file.inode))
+}
+
 /// Tells one state of a file from the next. It is 0 for none, and does not allocate.
 pub(super) fn stamp(path: impl Arg) -> u64 {
     let Ok(facts) = rustix::fs::stat(path) else { return 0 };
@@ -43,9 +51,9 @@ pub(super) fn stamp(path: impl Arg) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(state)
 }
 
-impl Ledger {
+impl Manifest {
     /// The names of the files that the loop has written.
-    pub fn outputs(&self) -> impl Iterator<Item = &OsString> {
+    pub(super) fn outputs(&self) -> impl Iterator<Item = &OsString> {
         self.outputs.keys()
     }
 

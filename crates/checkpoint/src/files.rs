@@ -1,0 +1,88 @@
+//! The ranks' agreement on which of a set-up's [changes to files](shoal_os::files::setup) count. One rank's set-up may empty
+//! a file that only another has written.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+
+use shoal::link::shelf;
+use shoal::{Communicator, InPlace, Operation};
+use shoal_os::files::Manifest;
+use shoal_os::files::setup::{Setup, Stamps, Standing};
+
+use crate::checkpoints::Checkpoints;
+use crate::error::{Error, ErrorKind, Result};
+
+/// The name under which an image has the [`Manifest`]. No name in C can begin so.
+pub const MANIFEST: &str = "\0files";
+
+/// On the keeper's shelf: the [`Stamps`] that the last set-up has left.
+const STAMPS: &str = "files-stamps";
+
+pub fn of_system(cause: io::Error) -> Error {
+    Error::Final(ErrorKind::Io, cause.to_string())
+}
+
+fn key(name: &OsStr) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(name)
+}
+
+impl Checkpoints<'_> {
+    /// All ranks call it, once they have the pass's checkpoint.
+    pub(crate) fn settle_files(&self, setup: Setup) -> Result {
+        let comm = &self.comm;
+        // An earlier release's image has no manifest.
+        let manifest: Option<Manifest> = self.own_image().map(|image| {
+            image.array(MANIFEST).and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+        });
+        let mut standings = BTreeMap::from_iter(questions(comm, &setup)?.into_iter().map(|key| (key, 0)));
+        if !standings.is_empty() {
+            for (name, standing) in Setup::standings(manifest.as_ref(), &last_stamps().map_err(of_system)?) {
+                standings.entry(key(&name)).and_modify(|it| *it = (standing as u8).max(*it));
+            }
+            let mut greatest = Vec::from_iter(standings.values().copied());
+            comm.allreduce(InPlace, &mut greatest, Operation::Max)?;
+            standings.values_mut().zip(greatest).for_each(|(own, greatest)| *own = greatest);
+        }
+        let standing = |name: &OsStr| {
+            let all = [Standing::Unknown, Standing::SetUp, Standing::Output];
+            all[usize::from(standings.get(&key(name)).copied().unwrap_or(0))]
+        };
+        let since = comm.allreduce_one(setup.since(), Operation::Min)?;
+        setup.settle(standing, manifest.as_ref(), since).map_err(of_system)?;
+        // No rank may look at a file while another still changes it, either as it settles or in its pass.
+        comm.barrier()?;
+        let stamps = setup.begin_loop(standing, manifest).map_err(of_system)?;
+        keep(&stamps).map_err(of_system)?;
+        Ok(comm.barrier()?)
+    }
+}
+
+/// The keys of the files that any rank asks about.
+fn questions(comm: &Communicator, setup: &Setup) -> Result<BTreeSet<u64>> {
+    let own = Vec::from_iter(setup.questions().iter().map(|name| key(name)));
+    let (mut all, mut counts) = (vec![0; comm.allreduce_one(own.len(), Operation::Sum)?], Vec::new());
+    if !all.is_empty() {
+        counts.resize(comm.size(), 0);
+        comm.allgather(&[own.len()], &mut counts)?;
+        comm.allgatherv(&own[..], &mut all, &counts)?;
+    }
+    Ok(all.into_iter().collect())
+}
+
+/// A spare has none, and nor has a keeper whose model was killed as it wrote them.
+fn last_stamps() -> io::Result<Stamps> {
+    let Some(file) = shelf::get(STAMPS)? else { return Ok(Stamps::new()) };
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(postcard::from_bytes(&bytes).unwrap_or_default())
+}
+
+fn keep(stamps: &Stamps) -> io::Result<()> {
+    if stamps.is_empty() {
+        return Ok(());
+    }
+    shelf::make(STAMPS)?.write_all(&postcard::to_allocvec(stamps).expect("it is plain data"))
+}

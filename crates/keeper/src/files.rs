@@ -1,0 +1,45 @@
+//! What a keeper tells its model about the files that its [set-up](shoal_os::files::setup) will find.
+
+use std::time::SystemTime;
+use std::{fs, io};
+
+use shoal::init::settings::{Join, Resume, Settings};
+use shoal_os::files::setup::{Start, announce};
+use shoal_os::process::start_time;
+
+use crate::birth::Variables;
+
+/// Where a model stands in its job's life.
+pub struct Moment {
+    pub pass: u64,
+    pub has_entered_loop: bool,
+    /// The program has run in this keeper up to its late entry, and no model has since.
+    pub follows_own_setup: bool,
+}
+
+/// Adds to the model's `variables`, and puts back the files that it inherits.
+pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
+    shoal_os::beginning::rewind_inputs()?;
+    let settings = Settings::from_env().map_err(io::Error::other)?;
+    let start = match moment.has_entered_loop {
+        true => Start::Again,
+        false if may_resume(&settings) => Start::Resumed,
+        // A model with restart files of its own has no loop, and is left alone.
+        false if crate::restarts().is_some() => return Ok(()),
+        false => Start::First,
+    };
+    let since = match moment.pass {
+        0 => start_time(&std::os::unix::process::parent_id().to_string()),
+        _ if moment.follows_own_setup && settings.join != Join::Off => start_time("self"),
+        _ => None,
+    };
+    announce(start, since.unwrap_or_else(SystemTime::now), variables);
+    Ok(())
+}
+
+/// Whether the directory of checkpoints has a run that this job might go on from, or be refused for.
+fn may_resume(settings: &Settings) -> bool {
+    let entries = settings.checkpoint_directory.iter().flat_map(fs::read_dir).flatten().flatten();
+    let mut names = entries.map(|entry| entry.file_name().to_string_lossy().into_owned());
+    names.any(|name| name.starts_with("run-") || settings.resume == Resume::Finished)
+}
