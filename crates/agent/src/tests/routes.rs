@@ -2,9 +2,9 @@
 
 use fastrand::Rng;
 
-use super::cluster::Cluster;
-use super::entering;
 use crate::control::{Purpose, Report};
+use crate::tests::cluster::Cluster;
+use crate::tests::entering;
 
 /// An entry into an agreement on each of so many communicators, which have different proposers.
 fn entering_many(count: usize, nodes: usize) -> Report {

@@ -21,6 +21,7 @@ const CHARACTER: u8 = 6;
 const OPAQUE: u8 = 10;
 
 const BEYOND_ANY_ELEMENT_BYTES: usize = 1 << 40;
+pub const MOST_DIMENSIONS: usize = 15;
 
 /// An attribute that gfortran never sets.
 const BYTE_STRIDES: i16 = 0x5348;
@@ -65,9 +66,13 @@ unsafe fn parts<'a>(descriptor: Ref) -> (&'a Descriptor, &'a [Dimension]) {
 
 /// Ends the job if the address may not be that of the program's data, now or for as long as the call `keeps_address`.
 pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
-    // SAFETY: the caller's contract. A C descriptor has its attribute and type in the high bytes of this word.
-    if unsafe { (*descriptor.cast::<Descriptor>()).element_bytes } >= BEYOND_ANY_ELEMENT_BYTES {
-        refuse("this program was compiled with the mpi_f08 of Shoal 0.1.0; compile it again");
+    // SAFETY: the caller's contract.
+    if !unsafe { &*descriptor.cast::<Descriptor>() }.is_well_formed() {
+        refuse(
+            "a buffer has come without its descriptor. gfortran passes a string that a function points to in this way: \
+             set a pointer to it, and pass that. A program that was compiled with the mpi_f08 of Shoal 0.1.0 does so too: \
+             compile it again",
+        );
     }
     // SAFETY: the caller's contract.
     let (head, dimensions) = unsafe { parts(descriptor) };
@@ -145,6 +150,13 @@ impl Descriptor {
         }
     }
 
+    /// A C descriptor is not: it has its attribute and type in the high bytes of `element_bytes`. Neither is text, or zeros.
+    fn is_well_formed(&self) -> bool {
+        self.element_bytes < BEYOND_ANY_ELEMENT_BYTES
+            && usize::try_from(self.rank).is_ok_and(|rank| rank <= MOST_DIMENSIONS)
+            && (self.type_code != 0 || self.rank > 0)
+    }
+
     fn element_bytes(&self) -> usize {
         if self.type_code == OPAQUE { self.span_bytes } else { self.element_bytes }
     }
@@ -177,6 +189,33 @@ pub unsafe fn number(descriptor: Ref) -> Option<Number> {
         COMPLEX => Some(Number::Real(head.element_bytes / 2)),
         _ => None,
     }
+}
+
+/// The predefined datatype of the elements, if they are numbers or logicals.
+pub unsafe fn element_datatype(descriptor: Ref) -> Option<Handle> {
+    // SAFETY: the caller's contract.
+    let head = unsafe { &*descriptor.cast::<Descriptor>() };
+    Some(match (head.type_code, head.element_bytes) {
+        (INTEGER, 1) => c::INTEGER1,
+        (INTEGER, 2) => c::INTEGER2,
+        (INTEGER, 4) => c::INTEGER4,
+        (INTEGER, 8) => c::INTEGER8,
+        (LOGICAL, 1) => c::LOGICAL1,
+        (LOGICAL, 4) => c::LOGICAL4,
+        (REAL, 4) => c::REAL4,
+        (REAL, 8) => c::REAL8,
+        (REAL, 16) => c::REAL16,
+        (COMPLEX, 8) => c::COMPLEX8,
+        (COMPLEX, 16) => c::COMPLEX16,
+        (COMPLEX, 32) => c::COMPLEX32,
+        _ => return None,
+    })
+}
+
+/// The number of elements of an allocatable or pointer array, whose bounds may be any.
+pub unsafe fn elements(descriptor: Ref) -> i64 {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.1.iter().map(|each| each.extent().max(0) as i64).product()
 }
 
 /// Only a C descriptor has it.
