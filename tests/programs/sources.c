@@ -7,6 +7,7 @@
  *   appends all of them at step 0, and it adds one as the last pass ends
  *   once    one before the loop, one at step 0, and the rest after the loop
  *   closes  one before the loop and one at step 0, and it closes the stream as the last pass ends
+ *   inherits  all of them before the loop, from descriptor 3
  */
 #include <mpi.h>
 #include <signal.h>
@@ -62,6 +63,8 @@ int main(int argc, char **argv) {
     habit = argv[1];
     if (argc > 2)
         stdin = fopen(argv[2], does("appends") ? "r+" : "r");
+    if (does("inherits"))
+        stdin = fdopen(3, "r"), printf("set up with %d\n", read_sources(5));
     if (does("once closes"))
         level = read_sources(1);
     MPIX_Run_resilient(model, NULL);

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal::Data;
 use shoal_os::Region;
+use shoal_os::files::Manifest;
 use zerocopy::IntoBytes;
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Result, fail};
+use crate::files::MANIFEST;
 use crate::image::{Header, Image, Label};
 use crate::program;
 
 /// The type of an array that a pass has named, but only with no elements. It is in users' checkpoints.
 const NEVER_FILLED: &str = "none";
 
-/// An image of the second release may have entries whose names begin so. They are no arrays of the program's.
-const FIRST_VALUE_OF: &str = "\0first value of ";
+/// Begins the names of an image's entries that are no arrays of the program's: its manifest of files, and the second release's first values.
+const HIDDEN: char = '\0';
 
 /// Part of a rank's state, under its name.
 pub struct Array<'a>(pub(crate) &'a str, pub(crate) &'a [u8]);
@@ -99,7 +101,7 @@ impl Checkpoints<'_> {
         let empty = image
             .iter()
             .flat_map(|image| &image.header.arrays)
-            .filter(|(name, bytes)| *bytes == 0 && !name.starts_with(FIRST_VALUE_OF));
+            .filter(|(name, bytes)| *bytes == 0 && !name.starts_with(HIDDEN));
         let names = Vec::from_iter(empty.map(|(name, _)| name.clone()));
         let types = image.iter().flat_map(|image| &image.header.types);
         self.arrays
@@ -131,15 +133,20 @@ impl Checkpoints<'_> {
         Ok(())
     }
 
-    pub(crate) fn capture(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Result<Image> {
-        let header = Header {
-            label,
-            rank: self.comm.rank(),
-            command: program::command(),
-            types: self.arrays.types.clone(),
-            arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
-        };
-        Ok(Image::capture(header, regions.values(), |bytes| self.memory.slot(bytes))?)
+    pub(crate) fn capture(&mut self, label: Label, regions: &BTreeMap<String, Region>, files: &Manifest) -> Result<Image> {
+        let encoded = postcard::to_allocvec(files).expect("it is plain data");
+        shoal_os::scope(|scope| {
+            let manifest = (!files.is_empty()).then(|| (MANIFEST.to_owned(), scope.borrow(&encoded[..])));
+            let all = || regions.iter().chain(manifest.iter().map(|(name, region)| (name, region)));
+            let header = Header {
+                label,
+                rank: self.comm.rank(),
+                command: program::command(),
+                types: self.arrays.types.clone(),
+                arrays: all().map(|(name, region)| (name.clone(), region.len())).collect(),
+            };
+            Ok(Image::capture(header, all().map(|(_, region)| region), |bytes| self.memory.slot(bytes))?)
+        })
     }
 
     /// An array that is saved and not restored, or the other way round, would change the result after a fault.
@@ -155,7 +162,7 @@ impl Checkpoints<'_> {
 
     pub(crate) fn check_all_restored(&self) -> Result {
         let Some(image) = self.memory.image(self.latest.number, self.comm.rank()) else { return Ok(()) };
-        let mut arrays = image.header.arrays.iter().filter(|(name, _)| !name.starts_with(FIRST_VALUE_OF));
+        let mut arrays = image.header.arrays.iter().filter(|(name, _)| !name.starts_with(HIDDEN));
         match arrays.find(|(name, bytes)| *bytes > 0 && !self.arrays.restored.contains(name)) {
             Some((name, _)) => {
                 fail!(Misuse, "the checkpoint has an array `{name}`, which this pass has not named")

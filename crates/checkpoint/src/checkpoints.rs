@@ -89,7 +89,7 @@ impl<'job> Checkpoints<'job> {
         link::stop_if_doomed();
         self.check_names(regions)?;
         link::end_setup(self.latest.number > 0);
-        self.sync_output()?;
+        let files = self.sync_output()?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
@@ -98,7 +98,7 @@ impl<'job> Checkpoints<'job> {
             saver.plan(&self.comm, label)?;
         }
         let backlog = self.comm.backlog();
-        let image = self.capture(label, regions)?;
+        let image = self.capture(label, regions, &files)?;
         self.check_no_messages(backlog)?;
         self.latest.number += 1;
         if let Some(saver) = &mut self.saver {
@@ -134,11 +134,13 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// What was written before a commit, or in the last pass, will never be written again.
-    fn sync_output(&mut self) -> Result {
-        if let Err(cause) = shoal_os::files::sync_all(&self.folder_name()) {
-            self.lost_output.get_or_insert(cause.to_string());
+    fn sync_output(&mut self) -> Result<shoal_os::files::Manifest> {
+        if let Some(cause) = &self.lost_output {
+            fail!(Io, "{cause}");
         }
-        self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))
+        let synced = shoal_os::files::sync_all(&self.folder_name());
+        self.lost_output = synced.as_ref().err().map(ToString::to_string);
+        synced.map_err(crate::files::of_system)
     }
 
     /// Prints the `notice` of the first rank that has one. All ranks call it.

@@ -34,7 +34,7 @@ impl Checkpoints<'_> {
     pub(crate) fn settle_files(&self, setup: Setup) -> Result {
         let comm = &self.comm;
         // An earlier release's image has no manifest.
-        let manifest: Option<Manifest> = self.own_image().map(|image| {
+        let manifest: Option<Manifest> = self.memory.image(self.latest.number, comm.rank()).map(|image| {
             image.array(MANIFEST).and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
         });
         let mut standings = BTreeMap::from_iter(questions(comm, &setup)?.into_iter().map(|key| (key, 0)));

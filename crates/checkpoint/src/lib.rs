@@ -31,6 +31,7 @@ mod arrays;
 mod checkpoints;
 mod disk;
 mod error;
+mod files;
 mod image;
 mod keeping;
 mod ledger;

@@ -4,6 +4,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use shoal::init::settings::{Join, Resume, Settings};
+use shoal_os::exit::may_call;
 use shoal_os::files::setup::{Start, announce};
 use shoal_os::process::start_time;
 
@@ -13,24 +14,28 @@ use crate::birth::Variables;
 pub struct Moment {
     pub pass: u64,
     pub has_entered_loop: bool,
-    /// The program has run in this keeper up to its late entry, and no model has since.
-    pub follows_own_setup: bool,
+    /// The program had started MPI when this process became its keeper.
+    pub is_late: bool,
+    /// This is a spare's first model.
+    pub is_new: bool,
 }
 
 /// Adds to the model's `variables`, and puts back the files that it inherits.
 pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
     shoal_os::beginning::rewind_inputs()?;
     let settings = Settings::from_env().map_err(io::Error::other)?;
+    let imports_loop = may_call("libmpi", &["MPIX_Run_resilient"]);
     let start = match moment.has_entered_loop {
         true => Start::Again,
-        false if may_resume(&settings) => Start::Resumed,
         // A model with restart files of its own has no loop, and is left alone.
-        false if crate::restarts().is_some() => return Ok(()),
+        false if crate::restarts().is_some() && !imports_loop => return Ok(()),
+        false if may_resume(&settings) => Start::Resumed,
         false => Start::First,
     };
     let since = match moment.pass {
         0 => start_time(&std::os::unix::process::parent_id().to_string()),
-        _ if moment.follows_own_setup && settings.join != Join::Off => start_time("self"),
+        // The program has run in this keeper, up to its entry.
+        _ if (moment.is_late || !imports_loop) && moment.is_new && settings.join != Join::Off => start_time("self"),
         _ => None,
     };
     announce(start, since.unwrap_or_else(SystemTime::now), variables);

@@ -13,6 +13,7 @@
 mod birth;
 mod duties;
 mod ending;
+mod files;
 mod input;
 mod limits;
 mod model;

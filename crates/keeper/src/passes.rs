@@ -108,7 +108,8 @@ impl<'job> Keeper<'job> {
         let (comm, history, cause) = (&self.comm, &mut self.history, &mut self.cause);
         self.post.during(None, || meet(comm, history, cause))?;
         let births = self.history.births.as_ref().expect("the keepers have met");
-        if std::mem::take(&mut self.is_new) && comm.rank() == 0 {
+        let is_new = std::mem::take(&mut self.is_new);
+        if is_new && comm.rank() == 0 {
             self.post.input = Input::of_lost_rank(births.input.clone())?;
         }
         let pass = self.history.passes - 1;
@@ -123,7 +124,9 @@ impl<'job> Keeper<'job> {
             has_restarts: restarts().is_some(),
             site: comm.site(),
         };
-        let variables = births.variables(comm.rank(), comm.is_replacement())?;
+        let mut variables = births.variables(comm.rank(), comm.is_replacement())?;
+        let has_entered_loop = self.history.has_entered_loop;
+        crate::files::prepare(crate::files::Moment { pass, has_entered_loop, is_late: self.is_late, is_new }, &mut variables)?;
         let input = self.post.input.begin_pass()?;
         self.post.model = Some(Model::start(comm, &welcome, variables, input, &self.post.signals)?);
         Ok(())

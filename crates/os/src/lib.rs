@@ -34,7 +34,7 @@ mod mapped_file;
 mod mapping;
 pub mod missing_input;
 pub mod offspring;
-pub mod open_files;
+mod open_files;
 pub mod own_libraries;
 pub mod pmix;
 pub mod private_socket;

@@ -9,6 +9,7 @@ pub mod long {
     mod moved_arrays;
     mod resilient_loop;
     mod rollback;
+    mod set_up;
     mod saving;
     mod spare_identity;
     pub mod spares;

@@ -39,8 +39,8 @@ unsafe extern "C" {
     fn __fpending(stream: *mut Stream) -> usize;
     fn __freadable(stream: *mut Stream) -> c_int;
     fn __fwriting(stream: *mut Stream) -> c_int;
-    pub(crate) fn ftrylockfile(stream: *mut Stream) -> c_int;
-    pub(crate) fn funlockfile(stream: *mut Stream);
+    fn ftrylockfile(stream: *mut Stream) -> c_int;
+    fn funlockfile(stream: *mut Stream);
     fn fflush_unlocked(stream: *mut Stream) -> c_int;
 }
 

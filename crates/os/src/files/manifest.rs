@@ -52,6 +52,11 @@ pub(super) fn stamp(path: impl Arg) -> u64 {
 }
 
 impl Manifest {
+    /// Whether a checkpoint can do without it.
+    pub fn is_empty(&self) -> bool {
+        self.outputs.is_empty() && self.places.is_empty()
+    }
+
     /// The names of the files that the loop has written.
     pub(super) fn outputs(&self) -> impl Iterator<Item = &OsString> {
         self.outputs.keys()

@@ -129,10 +129,13 @@ impl Owner {
     }
 
     fn seek(self, file: &OpenFile, offset: i64) -> io::Result<()> {
-        // SAFETY: the stream is lent, and the last call takes no pointer.
         match self {
             Self::Unit(runtime, unit) => runtime.seek(unit, offset),
-            Self::Stream(_) => check(with_stream(file, |it| unsafe { libc::fseeko(it, offset, libc::SEEK_SET) }.into()) as c_int),
+            Self::Stream(_) => {
+                // SAFETY: the stream is lent.
+                let seek = |stream| unsafe { libc::fseeko(stream, offset, libc::SEEK_SET) }.into();
+                check(with_stream(file, seek) as c_int)
+            }
             Self::Kernel => Ok(rustix::fs::seek(borrow(file.descriptor), rustix::fs::SeekFrom::Start(offset as u64)).map(drop)?),
         }
     }

@@ -1,0 +1,87 @@
+/* early_files HABIT: does something to the file `out/series` before the loop, in which rank 0 then adds a line in each step.
+ *
+ *   empties, removes, truncates, replaces, removes_folder, commands   all ranks do that before MPI_Init, and leave it closed
+ *   rotates    rank 0 renames it to `out/old`
+ *   heads      rank 0 writes it anew with a header, and closes it
+ *   appends    rank 0 adds a header, and keeps its stream
+ *   keeps      rank 0 writes it anew with a header, and keeps its stream. Each pass seeks
+ *   publishes  the same, but it never seeks, and adds a line only after each confirmed commit
+ *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
+ *
+ * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
+ * With AGAIN, the next pass also crashes at the end of its set-up.
+ */
+#include "check.h"
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/stat.h>
+
+#define SERIES "out/series"
+
+static const char *habit;
+static FILE *series;
+
+static bool does(const char *name) { return !strcmp(habit, name); }
+static const char *setting(const char *name, const char *otherwise) { return getenv(name) ? getenv(name) : otherwise; }
+
+static void check_input(void) {
+    char word[16] = "";
+    FILE *input = fopen("input", "r");
+    CHECK(fscanf(input, "%15s", word) == 1 && !strcmp(word, getenv("INPUT")) && !fclose(input), "%s", word);
+}
+
+static int model(void *context) {
+    long step = 0, length = does("heads") || does("appends") || does("keeps") ? strlen("head\n") : 0;
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("length", &length, 1, MPI_LONG);
+    if (does("derives")) check_input();
+    if (rank == 0 && does("keeps")) fseek(series, length, SEEK_SET);
+    else if (rank == 0 && !does("publishes")) CHECK(!truncate(SERIES, length) || step == 0, "%m");
+    while (step < 30) {
+        MPI_Barrier(WORLD);
+        step++;
+        if (rank == 0 && !does("publishes")) {
+            FILE *file = series ? series : fopen(SERIES, "a");
+            length += fprintf(file, "%ld\n", step);
+            series ? fflush(file) : fclose(file);
+        }
+        if (step % 5 == 0) {
+            MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+            if (rank == 0 && does("publishes")) fprintf(series, "%ld\n", step), fflush(series);
+        }
+        if (step != atoi(setting("AT", "17")) || rank != atoi(setting("VICTIM", "1")) || mkdir("fault", 0700)) continue;
+        if (!strcmp(setting("FATE", ""), "abort")) MPI_Abort(WORLD, 7);
+        kill(getenv("FATE") ? getppid() : getpid(), SIGKILL), pause();
+    }
+    return context ? MPI_ERR_ARG : MPI_SUCCESS;
+}
+
+int main(int argc, char **argv) {
+    char name[32];
+    habit = argv[1];
+    if (does("commands")) CHECK(system("rm -rf out; mkdir -p out") != -1, "%m");
+    if (does("removes") || does("removes_folder")) unlink(SERIES);
+    if (does("removes_folder")) rmdir("out");
+    mkdir("out", 0700);
+    if (does("empties")) fclose(fopen(SERIES, "w"));
+    if (does("truncates")) {
+        int file = open(SERIES, O_RDWR | O_CREAT, 0600);
+        CHECK(!ftruncate(file, 0) && !close(file), "%m");
+    }
+    snprintf(name, sizeof name, "new.%d", getpid());
+    if (does("replaces")) fclose(fopen(name, "w")), rename(name, SERIES);
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(WORLD, &rank), MPI_Comm_size(WORLD, &size);
+    mkdir("out", 0700);
+    if (rank == 0 && does("rotates")) CHECK(!rename(SERIES, "out/old") && access(SERIES, F_OK) && !access("out/old", F_OK), "%m");
+    if (rank == 0 && strstr("heads appends keeps publishes", habit)) fputs("head\n", series = fopen(SERIES, does("appends") ? "a" : "w"));
+    if (series && does("heads")) fclose(series), series = NULL;
+    if (series && does("appends")) fflush(series);
+    if (rank == 0 && does("derives")) {
+        FILE *input = fopen("input", "w");
+        fputs(getenv("INPUT"), input), fclose(input), check_input();
+    }
+    if (rank == 0 && getenv("AGAIN") && !access("fault", F_OK) && !mkdir("again", 0700)) kill(getppid(), SIGKILL), pause();
+    MPIX_Run_resilient(model, NULL);
+    return MPI_Finalize();
+}
