@@ -36,7 +36,7 @@ static int model(void *unused) {
     MPIX_Is_replacement(&is_spare);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("level", &level, 1, MPI_INT);
-    if (does("again cycles") && read_sources(5) == 0 && does("cycles"))
+    if (does("again cycles") && (level = read_sources(5)) == 0 && does("cycles"))
         rewind(stdin);
     if (does("locks"))
         rewind(stdin), level = read_sources(5), mlockall(MCL_CURRENT);

@@ -133,7 +133,12 @@ impl Checkpoints<'_> {
         Ok(())
     }
 
-    pub(crate) fn capture(&mut self, label: Label, regions: &BTreeMap<String, Region>, files: &Manifest) -> Result<Image> {
+    pub(crate) fn capture(
+        &mut self,
+        label: Label,
+        regions: &BTreeMap<String, Region>,
+        files: &Manifest,
+    ) -> Result<Image> {
         let encoded = postcard::to_allocvec(files).expect("it is plain data");
         shoal_os::scope(|scope| {
             let manifest = (!files.is_empty()).then(|| (MANIFEST.to_owned(), scope.borrow(&encoded[..])));

@@ -35,7 +35,9 @@ pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
     let since = match moment.pass {
         0 => start_time(&std::os::unix::process::parent_id().to_string()),
         // The program has run in this keeper, up to its entry.
-        _ if (moment.is_late || !imports_loop) && moment.is_new && settings.join != Join::Off => start_time("self"),
+        _ if (moment.is_late || !imports_loop) && moment.is_new && settings.join != Join::Off => {
+            start_time("self")
+        }
         _ => None,
     };
     announce(start, since.unwrap_or_else(SystemTime::now), variables);

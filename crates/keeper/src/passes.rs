@@ -126,7 +126,10 @@ impl<'job> Keeper<'job> {
         };
         let mut variables = births.variables(comm.rank(), comm.is_replacement())?;
         let has_entered_loop = self.history.has_entered_loop;
-        crate::files::prepare(crate::files::Moment { pass, has_entered_loop, is_late: self.is_late, is_new }, &mut variables)?;
+        crate::files::prepare(
+            crate::files::Moment { pass, has_entered_loop, is_late: self.is_late, is_new },
+            &mut variables,
+        )?;
         let input = self.post.input.begin_pass()?;
         self.post.model = Some(Model::start(comm, &welcome, variables, input, &self.post.signals)?);
         Ok(())

@@ -12,8 +12,8 @@ use std::{env, fs, io};
 use rustix::process::{Resource, Rlimit, getrlimit};
 
 use crate::arguments;
-use crate::open_files::{OpenFile, borrow, list_regular};
 use crate::launch::{start_bound, start_with_file_limit};
+use crate::open_files::{OpenFile, borrow, list_regular};
 
 struct Beginning {
     directory: Option<PathBuf>,

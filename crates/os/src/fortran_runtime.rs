@@ -183,7 +183,8 @@ impl Runtime {
 
     /// Whether a sequential unit refuses every read. Otherwise the form that fits it would get as far as the bad `ADVANCE=`.
     pub fn is_after_end(self, unit: c_int) -> bool {
-        let is_refused = |form| self.read_nothing(unit, READ_HAS_ADVANCE | form, "?", 0) == Some(OPTION_CONFLICT);
+        let is_refused =
+            |form| self.read_nothing(unit, READ_HAS_ADVANCE | form, "?", 0) == Some(OPTION_CONFLICT);
         self.ask(unit, HAS_ACCESS, 0) == *b"SEQUEN" && [0, READ_IS_LIST_DIRECTED].into_iter().all(is_refused)
     }
 
@@ -265,7 +266,9 @@ impl Runtime {
     pub fn unit_of(self, descriptor: RawFd) -> Option<c_int> {
         let is_reconnected = || RECONNECTED.lock().expect("nothing panics under it").contains(&descriptor);
         let named = self.unit_named(&format!("/proc/thread-self/fd/{descriptor}"));
-        let Some(descriptor_of) = self.descriptor_of.filter(|_| named.is_some() || is_reconnected()) else { return named };
+        let Some(descriptor_of) = self.descriptor_of.filter(|_| named.is_some() || is_reconnected()) else {
+            return named;
+        };
         // SAFETY: it crashes only for a unit that is left over from internal I/O, and is given none.
         let is_it = |unit: &c_int| unsafe { descriptor_of(unit) } == descriptor;
         let new_units =

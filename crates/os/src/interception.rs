@@ -89,7 +89,8 @@ pub(crate) fn intercept(imports: &'static [&'static Import]) {
     });
     PROCESS.store(std::process::id(), Release);
     let mut state = STATE.lock().expect("nothing panics under it");
-    let is_new = |new: &&Import| new.real.load(Acquire) != 0 && !state.imports.iter().any(|old| old.name == new.name);
+    let is_new =
+        |new: &&Import| new.real.load(Acquire) != 0 && !state.imports.iter().any(|old| old.name == new.name);
     let new = Vec::from_iter(all().filter(is_new));
     state.imports.extend(new);
     state.done.clear();
@@ -141,7 +142,8 @@ fn reach_new_objects() {
         for (name, slot) in object.imports() {
             if let Some(import) = state.imports.iter().find(|import| import.name == name) {
                 // One that is yet to be bound points into its own object. One that has some other function is left alone.
-                let is_plain = |present| present == import.real.load(Acquire) || object.span().contains(&present);
+                let is_plain =
+                    |present| present == import.real.load(Acquire) || object.span().contains(&present);
                 replace(object, slot, is_plain, import.stub as usize);
             }
         }
@@ -181,9 +183,7 @@ unsafe extern "C" fn decide(arguments: &mut Arguments, import: &Import) -> usize
     extern "C" fn give_back(result: isize) -> isize {
         result
     }
-    let is_seen = crate::process::is_program_thread()
-        && !IS_UNSEEN.get()
-        && is_own_process();
+    let is_seen = crate::process::is_program_thread() && !IS_UNSEEN.get() && is_own_process();
     // SAFETY: the arguments are those of the function that the handler was written for. A thread's `errno` is always there.
     unsafe {
         let errno = *libc::__errno_location();

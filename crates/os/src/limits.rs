@@ -184,8 +184,6 @@ pub(crate) const INDEXED_VALUES_PER_PART: usize = 12;
 /// A Fortran unit or a C stream that stays locked for this long is taken to be locked for good.
 pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 
-
-
 /// It is lowered only if so many numbers below it stay free.
 pub const FREE_DESCRIPTORS: usize = 8;
 

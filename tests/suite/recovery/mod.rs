@@ -9,8 +9,8 @@ pub mod long {
     mod moved_arrays;
     mod resilient_loop;
     mod rollback;
-    mod set_up;
     mod saving;
+    mod set_up;
     mod spare_identity;
     pub mod spares;
     mod streams;

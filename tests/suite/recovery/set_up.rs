@@ -97,7 +97,8 @@ fn a_file_that_only_the_set_up_writes_is_made_anew() {
 
 #[test]
 fn a_unit_from_before_the_loop_keeps_its_records_however_it_was_opened() {
-    let linked_in = Program::fortran("static_early_units", "-static-libgfortran tests/programs/early_units.f90");
+    let linked_in =
+        Program::fortran("static_early_units", "-static-libgfortran tests/programs/early_units.f90");
     for program in [Program::fortran("early_units", "tests/programs/early_units.f90"), linked_in] {
         for opening in ["unknown asis", "replace asis", "unknown append"] {
             for (habit, like) in [("skips", "keeps"), ("publishes", "publishes")] {
@@ -110,7 +111,8 @@ fn a_unit_from_before_the_loop_keeps_its_records_however_it_was_opened() {
 }
 
 fn run_python(site: &Site, settings: &str, arguments: &str) -> Run {
-    let (modules, script) = (built("prefix/lib/python", "make"), repository().join("tests/programs/early_files.py"));
+    let (modules, script) =
+        (built("prefix/lib/python", "make"), repository().join("tests/programs/early_files.py"));
     let python = Program::at(built("python/bin/python", "make mpi4py"));
     let settings = format!("PYTHONPATH={} {settings}", modules.display());
     site.job(&settings, &python, &format!("-B {} {arguments}", script.display())).layout("2x1").run()
@@ -126,7 +128,7 @@ fn a_series_outlives_what_a_script_does_before_its_imports() {
 fn a_job_does_not_resume_with_a_series_that_was_cut_before_its_keeper_began() {
     let site = Site::new();
     assert_failed(&run_python(&site, "", "aborts"), "MPI_Abort");
-    assert_failed(&run_python(&site, "SHOAL_RESUME=on", "aborts"), "series had 41 bytes at the checkpoint");
+    assert_failed(&run_python(&site, "SHOAL_RESUME=on", "aborts"), "but a wrapper or a command has since cut it to 5");
 }
 
 #[test]

@@ -112,6 +112,7 @@ fn the_loop_fails_and_keeps_its_checkpoint_if_output_is_lost_after_the_last_comm
 fn read_sources(program: &Program, command: &str) -> Run {
     let site = Site::new();
     std::fs::write(site.path("sources"), "1\n2\n3\n4\n").unwrap();
+    std::fs::write(site.path("forcing"), String::from_iter((1..=30).map(|it| format!("{it}\n")))).unwrap();
     std::fs::write(site.path("script"), command.replace("$0", program.path().to_str().unwrap())).unwrap();
     let run = run(&site, &Program::at("/bin/bash"), "script");
     assert!(run.stderr.contains("going on from"), "{run}");
@@ -130,24 +131,24 @@ fn a_stream_that_was_read_to_its_end_may_be_appended_to() {
 }
 
 #[test]
-fn a_survivor_cannot_read_on_in_its_standard_input() {
-    for input in FILE_AND_PIPE {
-        for (program, habit) in [(Program::test("sources"), "again"), (sources_in_fortran(), "5")] {
-            assert_failed(
-                &read_sources(&program, &format!("exec $0 {habit} {input}")),
-                "a read has found nothing",
-            );
-        }
+fn each_pass_reads_a_file_on_its_standard_input_from_the_start() {
+    for habit in ["again", "cycles"] {
+        assert_eq!(read_sources(&Program::test("sources"), &format!("exec $0 {habit} < sources")).value("level"), "10");
     }
-    assert_eq!(read_sources(&sources_in_fortran(), "exec $0 5 rewinds < sources").value("level"), "300");
+    for habit in ["5", "5 rewinds"] {
+        assert_eq!(read_sources(&sources_in_fortran(), &format!("exec $0 {habit} < sources")).value("level"), "300");
+    }
 }
 
 #[test]
-fn rewinding_at_a_false_end_hides_no_read() {
-    assert_failed(
-        &read_sources(&Program::test("sources"), "exec $0 cycles < sources"),
-        "a read has found nothing",
-    );
+fn each_pass_reads_a_writable_stream_from_the_start() {
+    assert_eq!(read_sources(&Program::test("writable_table"), "exec $0 r+").value("level"), "300");
+}
+
+#[test]
+fn a_reader_may_keep_what_it_has_read() {
+    let run = read_sources(&Program::test("cached_forcing"), "exec $0 1");
+    assert_eq!(run.value("total"), "1395", "{run}");
 }
 
 #[test]
@@ -176,7 +177,7 @@ fn a_unit_with_stream_access_may_be_read_at_its_first_position() {
 
 #[test]
 fn an_input_that_another_program_appends_to_is_not_taken_for_output() {
-    assert_failed(&read_sources(&sources_in_fortran(), "exec $0 13"), "a read has found nothing");
+    assert_eq!(read_sources(&sources_in_fortran(), "exec $0 13").value("level"), "30");
 }
 
 #[test]
@@ -236,7 +237,7 @@ fn run_habit(command: &str) -> Run {
     )
 }
 
-const WATCHED_UNITS: [&str; 5] = [
+const UNITS: [&str; 5] = [
     "read formatted sequential",
     "read unformatted sequential",
     "read unformatted stream",
@@ -245,43 +246,22 @@ const WATCHED_UNITS: [&str; 5] = [
 ];
 
 #[test]
-fn a_unit_that_was_read_to_its_end_is_watched() {
-    for unit in WATCHED_UNITS {
-        assert_failed(&run_habit(&format!("again {unit}")), "a read has found nothing");
-        assert_eq!(run_habit(&format!("rewinds {unit}")).value("level"), "10");
-    }
-}
-
-#[test]
-fn neither_rewinding_nor_reopening_a_unit_hides_a_read() {
-    for unit in WATCHED_UNITS {
-        for habit in ["cycles", "reopens"] {
-            assert_failed(&run_habit(&format!("{habit} {unit}")), "a read has found nothing");
+fn each_pass_reads_a_unit_from_the_start() {
+    for unit in UNITS {
+        for habit in ["again", "rewinds", "cycles", "reopens"] {
+            assert_eq!(run_habit(&format!("{habit} {unit}")).value("level"), "10");
         }
     }
 }
 
 #[test]
-fn a_watched_unit_may_be_closed_or_appended_to() {
-    for unit in WATCHED_UNITS {
+fn a_unit_that_was_read_to_its_end_may_be_closed_or_appended_to() {
+    for unit in UNITS {
         assert_eq!(run_habit(&format!("closes {unit}")).value("level"), "10");
         if unit.starts_with("readwrite") {
             assert_eq!(run_habit(&format!("appends {unit}")).value("level"), "15");
         }
     }
-}
-
-#[test]
-fn a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it() {
-    assert_failed(&run_habit("sips < <(seq 500)"), "a read has found nothing");
-}
-
-/// A known issue: see journal/bugs/buffered_piped_input_is_read_on_after_a_recovery.md. Once it is mended, expect no panic.
-#[test]
-#[should_panic(expected = "a wrong level with status 0")]
-fn so_does_one_of_a_closed_pipe_that_fortran_has_buffered_whole() {
-    let run = run_habit("sips < <(seq 4)");
-    assert!(!run.status.success() || run.value("level") == "2", "a wrong level with status 0: {run}");
 }
 
 #[test]
@@ -291,19 +271,7 @@ fn each_pass_may_read_a_pipe_that_was_empty_from_the_start() {
 }
 
 #[test]
-fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
-    assert_eq!(read_sources(&Program::test("commands"), "exec $0 3 13 29 40 55").value("commands"), "5");
-}
-
-#[test]
-fn a_polled_pipe_loses_no_command_in_silence_and_hangs_no_reader() {
-    for command in ["exec $0 3 32", "WAITS=1 exec $0 0"] {
-        assert_failed(&read_sources(&Program::test("commands"), command), "a read has found nothing");
-    }
-}
-
-#[test]
-fn a_recovery_closes_a_unit_on_the_null_device() {
+fn each_pass_may_open_a_unit_on_the_null_device() {
     for output in ["", "> /dev/null"] {
         let run = run_habit(&format!("discards < /dev/null {output}"));
         assert!(run.status.success(), "{run}");

@@ -59,8 +59,7 @@ pub(crate) use self::stack::with_room;
 pub use self::stack::with_room_to_start;
 pub use self::stdio::buffer_stdout_by_lines;
 pub(crate) use self::stdio::{
-    descriptors_with_output, is_stream_unused, streams_of, with_streams_of,
-    with_unwritten_streams_of,
+    descriptors_with_output, is_stream_unused, streams_of, with_streams_of, with_unwritten_streams_of,
 };
 pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{

@@ -3,8 +3,8 @@
 //! A file may be closed long before the commit that covers it, and no list of the kernel's then has it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 use std::ffi::{CStr, OsStr};
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -69,7 +69,11 @@ fn entries(bytes: &[u8]) -> impl DoubleEndedIterator<Item = (u8, &Path, u64)> {
     bytes.split(|&byte| byte == 0).filter_map(|entry| {
         let (&kind, rest) = entry.split_first()?;
         let (digits, path) = rest.split_at(STAMP_DIGITS);
-        Some((kind, OsStr::from_bytes(path).as_ref(), u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?))
+        Some((
+            kind,
+            OsStr::from_bytes(path).as_ref(),
+            u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?,
+        ))
     })
 }
 
@@ -78,7 +82,9 @@ impl Log {
         /// A model opens the same few files again and again. Looking further back would slow one that opens thousands.
         const RECENT: usize = 64;
         let mut recent = entries(&self.entries).rev().take(RECENT);
-        if self.entries.capacity() == 0 || recent.any(|it| (it.0, it.1.as_os_str().as_bytes()) == (kind, path.to_bytes())) {
+        if self.entries.capacity() == 0
+            || recent.any(|it| (it.0, it.1.as_os_str().as_bytes()) == (kind, path.to_bytes()))
+        {
             return;
         }
         drop(recent);

@@ -104,7 +104,9 @@ impl Drafts {
 
     fn look(&mut self, name: Name) -> Outcome {
         match name.resolved(true) {
-            Some(path) if self.hidden_folders.contains(&path) => Err(io::Error::from_raw_os_error(libc::ENOENT)),
+            Some(path) if self.hidden_folders.contains(&path) => {
+                Err(io::Error::from_raw_os_error(libc::ENOENT))
+            }
             Some(path) => self.send_to_draft(name, &path),
             None => Ok(None),
         }
@@ -126,7 +128,8 @@ impl Drafts {
 
     fn add(&mut self, name: Name) -> Outcome {
         let Some(path) = name.resolved(false) else { return Ok(None) };
-        let is_hidden = self.hidden_folders.contains(&path) || self.all.get(&path).is_some_and(|it| !it.path.exists());
+        let is_hidden =
+            self.hidden_folders.contains(&path) || self.all.get(&path).is_some_and(|it| !it.path.exists());
         self.hidden_folders.retain(|folder| *folder != path);
         if is_hidden {
             // The name that it makes again is still there.
@@ -140,8 +143,12 @@ impl Drafts {
     }
 
     fn rename(&mut self, from: Name, to: Name) -> Outcome {
-        let (Some(source), Some(target)) = (from.resolved(false), to.resolved(false)) else { return Ok(None) };
-        let is_guarded = |path| self.all.contains_key(path) || self.facts_if_guarded(path).is_some_and(|it| !it.is_symlink());
+        let (Some(source), Some(target)) = (from.resolved(false), to.resolved(false)) else {
+            return Ok(None);
+        };
+        let is_guarded = |path| {
+            self.all.contains_key(path) || self.facts_if_guarded(path).is_some_and(|it| !it.is_symlink())
+        };
         let is_old = is_guarded(&source);
         if !is_old && !is_guarded(&target) {
             self.own.push(target);
@@ -163,13 +170,18 @@ impl Drafts {
             fs::copy(contents, draft)?;
         }
         self.all.get_mut(&target).expect("it has begun").former_name = is_moved.then(|| source.clone());
-        if is_old { _ = self.begin(&source, Origin::Nothing) } else { fs::remove_file(source)? }
+        if is_old {
+            _ = self.begin(&source, Origin::Nothing)
+        } else {
+            fs::remove_file(source)?
+        }
         SUCCESS
     }
 
     /// Moves all descriptors of the file to a copy, if it is one that the program has yet to write.
     fn write(&mut self, descriptor: RawFd) -> Outcome {
-        let facts = Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty()).map(|it| fstat(borrow(it)));
+        let facts =
+            Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty()).map(|it| fstat(borrow(it)));
         let Some(Ok(facts)) = facts else { return Ok(None) };
         let Some(path) = self.unwritten.remove(&(facts.st_dev, facts.st_ino)) else { return Ok(None) };
         if !self.all.get(&path).is_some_and(|draft| draft.path.exists()) {
@@ -201,7 +213,10 @@ impl Drafts {
         if let Some(draft) = self.all.get_mut(path)
             && let Origin::Hole(bytes) = draft.origin
         {
-            io::copy(&mut io::Read::take(File::open(path)?, bytes), &mut File::options().write(true).open(&draft.path)?)?;
+            io::copy(
+                &mut io::Read::take(File::open(path)?, bytes),
+                &mut File::options().write(true).open(&draft.path)?,
+            )?;
             draft.origin = Origin::Copy;
         }
         Ok(())
@@ -225,7 +240,8 @@ impl Draft {
         };
         if let Origin::Hole(bytes) = self.origin {
             draft.seek(SeekFrom::Start(bytes))?;
-            return io::copy(&mut draft, &mut File::options().append(true).create(true).open(path)?).map(drop);
+            return io::copy(&mut draft, &mut File::options().append(true).create(true).open(path)?)
+                .map(drop);
         }
         let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
         let bytes = io::copy(&mut draft, &mut file)?;

@@ -39,7 +39,8 @@ pub(super) fn name_of(path: &Path) -> OsString {
 
 /// Whether it is the standard output or error that the keeper has too. Those keep their places by themselves.
 pub(super) fn is_inherited_log(file: &OpenFile) -> bool {
-    let keepers = || rustix::fs::stat(format!("/proc/{}/fd/{}", std::os::unix::process::parent_id(), file.descriptor));
+    let keepers =
+        || rustix::fs::stat(format!("/proc/{}/fd/{}", std::os::unix::process::parent_id(), file.descriptor));
     matches!(file.descriptor, libc::STDOUT_FILENO | libc::STDERR_FILENO)
         && keepers().is_ok_and(|it| (it.st_dev, it.st_ino) == (file.device, file.inode))
 }

@@ -45,8 +45,14 @@ struct Earlier {
 static EARLIER: Mutex<Vec<Earlier>> = Mutex::new(Vec::new());
 
 fn note_open(open: &[OpenFile], is_name_synced: bool) {
-    let describe = |it: &OpenFile| Earlier { inode: it.inode, path: it.path.clone(), stamp: stamp(&it.path), is_name_synced };
-    *EARLIER.lock().expect("nothing panics under it") = open.iter().filter(|it| it.is_output()).map(describe).collect();
+    let describe = |it: &OpenFile| Earlier {
+        inode: it.inode,
+        path: it.path.clone(),
+        stamp: stamp(&it.path),
+        is_name_synced,
+    };
+    *EARLIER.lock().expect("nothing panics under it") =
+        open.iter().filter(|it| it.is_output()).map(describe).collect();
 }
 
 /// Writes out what any language or library has buffered, and syncs every regular file that has been written since the last call.
@@ -69,7 +75,8 @@ pub fn end_loop() -> io::Result<()> {
 }
 
 fn flush_all(open: &[OpenFile]) -> io::Result<()> {
-    let (units, outputs) = (Units::find(), Vec::from_iter(open.iter().filter(|file| file.is_output()).cloned()));
+    let (units, outputs) =
+        (Units::find(), Vec::from_iter(open.iter().filter(|file| file.is_output()).cloned()));
     // NetCDF, HDF5 and Python write straight to a descriptor.
     let bare = Vec::from_iter(outputs.iter().filter(|file| {
         file.descriptor > libc::STDERR_FILENO

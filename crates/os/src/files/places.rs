@@ -113,9 +113,11 @@ fn first_use(is_it: impl Fn(Owner) -> bool, is_write: bool) -> Option<isize> {
 
 impl Owner {
     fn of(file: &OpenFile, units: Option<&Units>) -> Self {
-        let unit = units.and_then(|units| units.unit_of(file)).map(|(runtime, unit)| Self::Unit(runtime, unit));
+        let unit =
+            units.and_then(|units| units.unit_of(file)).map(|(runtime, unit)| Self::Unit(runtime, unit));
         // One that has no buffer has never been used, or is C++'s.
-        let stream = streams_of(file.descriptor).into_iter().find(|&it| !is_stream_unused(it)).map(Self::Stream);
+        let stream =
+            streams_of(file.descriptor).into_iter().find(|&it| !is_stream_unused(it)).map(Self::Stream);
         stream.or(unit).unwrap_or(Self::Kernel)
     }
 
@@ -136,7 +138,10 @@ impl Owner {
                 let seek = |stream| unsafe { libc::fseeko(stream, offset, libc::SEEK_SET) }.into();
                 check(with_stream(file, seek) as c_int)
             }
-            Self::Kernel => Ok(rustix::fs::seek(borrow(file.descriptor), rustix::fs::SeekFrom::Start(offset as u64)).map(drop)?),
+            Self::Kernel => {
+                Ok(rustix::fs::seek(borrow(file.descriptor), rustix::fs::SeekFrom::Start(offset as u64))
+                    .map(drop)?)
+            }
         }
     }
 }
@@ -158,7 +163,9 @@ impl Early {
     }
 
     fn go_back(&mut self) -> io::Result<()> {
-        let Some(length) = self.length().filter(|_| std::mem::take(&mut self.is_pending)) else { return Ok(()) };
+        let Some(length) = self.length().filter(|_| std::mem::take(&mut self.is_pending)) else {
+            return Ok(());
+        };
         let owner = Owner::of(&self.file, Units::find().as_ref());
         if owner.tell(&self.file) != self.start {
             return Ok(());
@@ -181,9 +188,15 @@ pub fn before_reconnecting(file: &OpenFile, bytes: u64) -> io::Result<()> {
 }
 
 /// Notes the `open` files. If the pass goes on from a checkpoint, that has their `places`.
-pub fn begin_loop(open: &[OpenFile], places: Option<&[Place]>, is_written: impl Fn(&OsStr) -> bool) -> io::Result<()> {
+pub fn begin_loop(
+    open: &[OpenFile],
+    places: Option<&[Place]>,
+    is_written: impl Fn(&OsStr) -> bool,
+) -> io::Result<()> {
     let (units, mut all, mut is_fortran_shared) = (Units::find(), Vec::<Early>::new(), false);
-    objects::for_each(Listing::Locked, None, &mut |object| is_fortran_shared |= object.is_named("libgfortran"));
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        is_fortran_shared |= object.is_named("libgfortran")
+    });
     for file in open.iter().filter(|file| !is_inherited_log(file)) {
         let (name, owner) = (name_of(&file.path), Owner::of(file, units.as_ref()));
         let index = all.iter().filter(|it| it.place.name == name).count();

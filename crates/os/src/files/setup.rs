@@ -64,7 +64,9 @@ pub fn announce(start: Start, since: SystemTime, variables: &mut BTreeMap<OsStri
     let since_ns = since.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
     variables.insert(VARIABLE.into(), format!("{}:{start:?}:{since_ns}", std::process::id()).into());
     let mut is_linked = None;
-    objects::for_each(Listing::Locked, None, &mut |object| _ = is_linked.get_or_insert(object.needs("libmpi")));
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        _ = is_linked.get_or_insert(object.needs("libmpi"))
+    });
     // An interpreter would load the library only when the script has run as far as its import.
     if is_linked == Some(false) {
         variables.extend(preloading(variables.get(OsStr::new("LD_PRELOAD")).cloned()));
@@ -129,14 +131,13 @@ fn begin_command() {
 
 /// A program that succeeds without its loop has had some other job to do. Any other end leaves the files as they were.
 extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
-    if !crate::interception::is_own_process() {
+    if !crate::interception::is_own_process() || drafts().is_none() {
         return;
     }
-    let ended = Setup::end().and_then(|setup| match status == 0 && !is_first_pass.is_null() {
-        true => setup.adopt(|_, _| true),
-        false => Ok(()),
-    });
-    if let Err(cause) = ended.or_else(|cause| if status == 0 { Err(cause) } else { Ok(()) }) {
+    if status != 0 || is_first_pass.is_null() {
+        return drafts().iter().for_each(|drafts| _ = unseen(|| std::fs::remove_dir_all(drafts.folder.path())));
+    }
+    if let Err(cause) = Setup::end().and_then(|setup| unseen(|| setup.adopt(|_, _| true))) {
         eprintln!("shoal: {cause}");
         crate::process::exit_now(1)
     }
@@ -146,7 +147,11 @@ extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
 pub(super) fn divert(call: Call) -> Option<io::Result<isize>> {
     if IS_COMMAND.load(Relaxed) {
         return match call {
-            Call::Remove(name) if name.resolved(false)?.symlink_metadata().is_ok_and(|it| !it.is_symlink()) => Some(Ok(0)),
+            Call::Remove(name)
+                if name.resolved(false)?.symlink_metadata().is_ok_and(|it| !it.is_symlink()) =>
+            {
+                Some(Ok(0))
+            }
             Call::Add(name) if name.resolved(false)?.exists() => Some(Ok(0)),
             _ => None,
         };
@@ -166,11 +171,10 @@ impl Setup {
     pub fn end() -> io::Result<Self> {
         LazyLock::force(&HOME);
         changes::watch();
+        // A header that is still in a buffer belongs to the set-up, and so perhaps to a draft.
+        super::flush_all(&list_regular("".as_ref())?)?;
         let drafts = drafts().take();
         release(CALLS_OF_A_SETUP);
-        if drafts.as_ref().is_some_and(|drafts| !drafts.all.is_empty()) {
-            unseen(|| super::flush_all(&list_regular("".as_ref())?))?;
-        }
         let drafted = drafts.iter().flat_map(|drafts| drafts.all.keys().cloned());
         Ok(Self { touched: unseen(changes::take_paths).into_iter().chain(drafted).collect(), drafts })
     }
@@ -186,11 +190,16 @@ impl Setup {
     }
 
     /// What this rank knows of files, from its `manifest` and from the stamps that its last set-up has left.
-    pub fn standings(manifest: Option<&Manifest>, left: &Stamps) -> impl Iterator<Item = (OsString, Standing)> {
+    pub fn standings(
+        manifest: Option<&Manifest>,
+        left: &Stamps,
+    ) -> impl Iterator<Item = (OsString, Standing)> {
         let judge = |(name, &then): (&OsString, &u64)| {
             (name.clone(), if stamp(HOME.join(name)) == then { Standing::SetUp } else { Standing::Output })
         };
-        left.iter().map(judge).chain(manifest.into_iter().flat_map(Manifest::outputs).map(|name| (name.clone(), Standing::Output)))
+        left.iter().map(judge).chain(
+            manifest.into_iter().flat_map(Manifest::outputs).map(|name| (name.clone(), Standing::Output)),
+        )
     }
 
     /// Adopts the drafts that count, and gives the program's descriptors their files. `manifest` is that of the pass's checkpoint, if
@@ -201,7 +210,9 @@ impl Setup {
         manifest: Option<&Manifest>,
         since_ns: u64,
     ) -> io::Result<()> {
-        let counts = |path: &Path, draft: &Draft| match standing(&name_of(draft.former_name.as_deref().unwrap_or(path))) {
+        let counts = |path: &Path, draft: &Draft| match standing(&name_of(
+            draft.former_name.as_deref().unwrap_or(path),
+        )) {
             _ if manifest.is_some() && standing(&name_of(path)) == Standing::Output => false,
             Standing::Unknown => true,
             // What was added or moved once must not be added or moved again.
@@ -215,7 +226,9 @@ impl Setup {
                 let open = list_regular("".as_ref())?;
                 let paths = manifest.outputs().map(|name| HOME.join(name));
                 let mut closed = paths.filter(|path| open.iter().all(|file| file.path != *path));
-                closed.try_for_each(|path| hdf5_mark::clear(&path).map_err(|cause| cannot_write(&path, cause)))?;
+                closed.try_for_each(|path| {
+                    hdf5_mark::clear(&path).map_err(|cause| cannot_write(&path, cause))
+                })?;
             }
             self.adopt(counts)
         })
@@ -229,7 +242,9 @@ impl Setup {
             let is_adopted = counts(path, draft);
             let settled = if is_adopted {
                 draft.adopt(path)
-            } else if let Some(format) = users.clone().find_map(formats::format_of).filter(|_| draft.origin == Origin::Nothing) {
+            } else if let Some(format) =
+                users.clone().find_map(formats::format_of).filter(|_| draft.origin == Origin::Nothing)
+            {
                 Err(io::Error::other(format!(
                     "{format} has made it anew before the loop, and would overwrite its records; make it inside the loop, at step 0"
                 )))
@@ -246,13 +261,20 @@ impl Setup {
     }
 
     /// For when all ranks have settled. Returns the stamps for the next pass. An output gets none that it could have.
-    pub fn begin_loop(self, standing: impl Fn(&OsStr) -> Standing, manifest: Option<Manifest>) -> io::Result<Stamps> {
+    pub fn begin_loop(
+        self,
+        standing: impl Fn(&OsStr) -> Standing,
+        manifest: Option<Manifest>,
+    ) -> io::Result<Stamps> {
         let is_output = |name: &OsStr| manifest.is_some() && standing(name) == Standing::Output;
-        let stamp_of = |path: &PathBuf| (name_of(path), if is_output(&name_of(path)) { u64::MAX } else { stamp(path) });
+        let stamp_of =
+            |path: &PathBuf| (name_of(path), if is_output(&name_of(path)) { u64::MAX } else { stamp(path) });
         let stamps = self.touched.iter().filter(|path| !path.is_dir()).map(stamp_of).collect();
         unseen(|| {
             let open = list_regular("".as_ref())?;
-            let is_written = |name: &OsStr| is_output(name) || manifest.as_ref().is_some_and(|it| it.outputs.contains_key(name));
+            let is_written = |name: &OsStr| {
+                is_output(name) || manifest.as_ref().is_some_and(|it| it.outputs.contains_key(name))
+            };
             places::begin_loop(&open, manifest.as_ref().map(|it| &it.places[..]), is_written)?;
             super::note_open(&open, false);
             *manifest::current() = manifest.clone().unwrap_or_default();

@@ -12,6 +12,7 @@ static long forcing(long step) {
     return records[step];
 }
 static int model(void *unused) {
+    (void)unused;
     long step = 0, total = 0;
     int rank, is_spare;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
