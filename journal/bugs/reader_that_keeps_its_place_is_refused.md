@@ -17,4 +17,4 @@ With the first release, which left streams alone, and a crash in step 3, they ga
 Their calls are the same up to the first read after the recovery. That must give one record 4 and the other record 3, so any record is wrong for one of them.
 Nor can a later commit judge: a valid model that reads two records in some steps goes on just as the second does.
 
-**Test.** [The case](../../tests/known/reader_that_keeps_its_place_is_refused) is expected to fail. Such a model must note its place with `ftell`, and seek there in each pass.
+**Test.** `a_reader_may_keep_what_it_has_read` in [streams.rs](../../tests/suite/recovery/streams.rs). It has passed since [a recovery starts the model afresh](../files-and-restarts.md).

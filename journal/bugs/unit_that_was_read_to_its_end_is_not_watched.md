@@ -18,7 +18,7 @@ but a read there cannot be told from a rewind and a read of the whole.
 
 ## Still open
 
-Two kinds of file that can be written are [not watched](../../tests/known/writable_stream_hides_a_read). Moving them was tried twice, here and [for a file that has grown](input_that_has_grown_is_not_parked.md), and damaged files both times.
+Two kinds of file that can be written are [not watched](../../tests/programs/writable_table.c). Moving them was tried twice, here and [for a file that has grown](input_that_has_grown_is_not_parked.md), and damaged files both times.
 
 - **A unit with stream access**, if it stands at its end or its file has changed. The runtime skips a `POS=` that names the present place, so a valid read looks like one that sets none.
 - **A C stream**, in those cases or if it is rewound at a false end. glibc aborts a process that gives a stream another table, and would put output in [the page that shows a read](closing_an_input_fails_a_recovered_model.md).

@@ -38,6 +38,21 @@ check_netcdf() {
     for script in h5_test/run_par_tests.sh nc_test/run_pnetcdf_tests.sh nc_test4/run_par_test.sh; do
         make --silent -C "${script%/*}" check TESTS="${script#*/}"
     done
+    check_commit pnetcdf.c "-I$prefix/include -L$prefix/lib -lpnetcdf" parallel 'parallel idle'
+    check_commit netcdf.c '-DPARALLEL -Iinclude -Lliblib/.libs -lnetcdf' parallel,classic parallel,netcdf4 parallel,netcdf4,defining
+}
+
+# check_commit SOURCE FLAGS ARGUMENTS...: a model that never flushes its parallel file outlives a crash.
+check_commit() {
+    records=$tests/programs/records libraries=$PWD/liblib/.libs:$prefix/lib
+    # shellcheck disable=SC2086 # There are several flags.
+    mpicc -fopenmp "$records/model.c" "$records/$1" $2 -Wl,-rpath,"$libraries" -o records
+    shift 2
+    for arguments; do
+        rm -rf committed && mkdir committed
+        # shellcheck disable=SC2086 # There may be two arguments.
+        (cd committed && shoal run --layout 3x1 -- ../records $arguments) | grep 'the series is whole'
+    done
 }
 
 build_mpich() {

@@ -128,7 +128,10 @@ fn a_series_outlives_what_a_script_does_before_its_imports() {
 fn a_job_does_not_resume_with_a_series_that_was_cut_before_its_keeper_began() {
     let site = Site::new();
     assert_failed(&run_python(&site, "", "aborts"), "MPI_Abort");
-    assert_failed(&run_python(&site, "SHOAL_RESUME=on", "aborts"), "but a wrapper or a command has since cut it to 5");
+    assert_failed(
+        &run_python(&site, "SHOAL_RESUME=on", "aborts"),
+        "but a wrapper or a command has since cut it to 5",
+    );
 }
 
 #[test]

@@ -133,10 +133,16 @@ fn a_stream_that_was_read_to_its_end_may_be_appended_to() {
 #[test]
 fn each_pass_reads_a_file_on_its_standard_input_from_the_start() {
     for habit in ["again", "cycles"] {
-        assert_eq!(read_sources(&Program::test("sources"), &format!("exec $0 {habit} < sources")).value("level"), "10");
+        assert_eq!(
+            read_sources(&Program::test("sources"), &format!("exec $0 {habit} < sources")).value("level"),
+            "10"
+        );
     }
     for habit in ["5", "5 rewinds"] {
-        assert_eq!(read_sources(&sources_in_fortran(), &format!("exec $0 {habit} < sources")).value("level"), "300");
+        assert_eq!(
+            read_sources(&sources_in_fortran(), &format!("exec $0 {habit} < sources")).value("level"),
+            "300"
+        );
     }
 }
 

@@ -72,6 +72,11 @@ impl Buffer {
     }
 }
 
+/// For the start of the loop, in which the program may yet untie `cout` from C's stream.
+pub fn forget() {
+    KNOWN.lock().expect("nothing panics under it").clear();
+}
+
 /// Those that hold text for these files, or for standard output or error.
 pub fn unwritten(files: &[OpenFile]) -> io::Result<Vec<Buffer>> {
     let files =

@@ -135,7 +135,9 @@ extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
         return;
     }
     if status != 0 || is_first_pass.is_null() {
-        return drafts().iter().for_each(|drafts| _ = unseen(|| std::fs::remove_dir_all(drafts.folder.path())));
+        return drafts()
+            .iter()
+            .for_each(|drafts| _ = unseen(|| std::fs::remove_dir_all(drafts.folder.path())));
     }
     if let Err(cause) = Setup::end().and_then(|setup| unseen(|| setup.adopt(|_, _| true))) {
         eprintln!("shoal: {cause}");
@@ -173,6 +175,7 @@ impl Setup {
         changes::watch();
         // A header that is still in a buffer belongs to the set-up, and so perhaps to a draft.
         super::flush_all(&list_regular("".as_ref())?)?;
+        super::cpp::forget();
         let drafts = drafts().take();
         release(CALLS_OF_A_SETUP);
         let drafted = drafts.iter().flat_map(|drafts| drafts.all.keys().cloned());
