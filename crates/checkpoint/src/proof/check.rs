@@ -144,7 +144,8 @@ impl Check {
             match then.difference(now) {
                 // It may be memory that the model has left for good.
                 difference if self.may_be_elsewhere(name, look) => {
-                    finding.is_doubtful |= was_idle && then.bytes > 0 && finding.is_enough || difference != Difference::None
+                    finding.is_doubtful |=
+                        was_idle && then.bytes > 0 && finding.is_enough || difference != Difference::None
                 }
                 Difference::None => {}
                 // The counter may be counted up before the step's work, and only the set-up have changed the array.

@@ -85,7 +85,8 @@ pub fn reach(
     if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
-    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.head.moved.is_empty()].map(u8::from);
+    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.head.moved.is_empty()]
+        .map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let verdict = match any {
         [1, ..] => return Ok((Verdict::Repeat, None)),
