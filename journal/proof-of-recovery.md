@@ -18,6 +18,9 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
   Now 8 passes must agree, and if the record is short the last two run on to the commit, where they have been through many more races. The cost falls only on a job that is about to be refused.
 - **The first change of a counter can come before any work.** `do step = first, last` counts up first. With a halo exchange after the restore and a reduction after the commit, that refused a right model.
   At the first change an array now counts only if the first pass had changed it.
+
+## Traps that were seen beforehand
+
 - **A model that commits at the top of its loop** commits the restored state again at once. That commit is no place for a verdict, so the record is carried over to it.
 - **An array that is named again may be elsewhere between commits.** The old address may hold anything, and not the same after a restart. Such an array can pass a look, but can fail only at a commit.
 - **A sum of the values cannot tell rounding from an error** in a field whose land points hold 1e36. The digest sums the bits instead, which measures in units of the last place.

@@ -233,10 +233,11 @@ impl<'job> Proof<'job> {
         watch::set(false);
         match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Checking(check) => self.judge(*check, None)?,
-            Stage::Recording { has_enough } if self.rehearsal == Some(Rehearsal::Asked) => {
-                if self.comm.allreduce_one(u8::from(has_enough), Operation::Max)? == 1 {
-                    self.rehearse()?;
-                }
+            Stage::Recording { has_enough }
+                if self.rehearsal == Some(Rehearsal::Asked)
+                    && first_rank(&self.comm, has_enough)?.is_some() =>
+            {
+                self.rehearse()?
             }
             _ => {}
         }
