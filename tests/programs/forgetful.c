@@ -144,6 +144,10 @@ static void advance(FILE *forcing) {
     vary();
 }
 
+static void send_order(long interval) {
+    MPI_Send(&interval, 1, MPI_LONG, (rank + size - 1) % size, 99, WORLD);
+}
+
 static int model(void *context) {
     (void)context;
     if (rank == 1)
@@ -157,9 +161,20 @@ static int model(void *context) {
     if (has("counts_first"))
         fill_halo();
     FILE *forcing = has("forgets_position") ? fopen("forcing", "r") : NULL;
+    MPI_Request transpose = MPI_REQUEST_NULL;
+    int outgoing[size], incoming[size], crash_is_past = step > 0;
+    memset(outgoing, 0, sizeof outgoing);
     for (double committed_at = MPI_Wtime(); step < STEPS;) {
         if (has("commits_first") && step % INTERVAL == 0)
             commit();
+        if (has("overlaps") && transpose == MPI_REQUEST_NULL)
+            MPI_Ialltoall(outgoing, 1, MPI_INT, incoming, 1, MPI_INT, WORLD, &transpose);
+        if (has("receives_ahead") && transpose == MPI_REQUEST_NULL) {
+            /* The message comes late in the first start, and at once in any other. */
+            MPI_Irecv(&order, 1, MPI_LONG, (rank + 1) % size, 99, WORLD, &transpose);
+            if (crash_is_past)
+                send_order(step / INTERVAL + 1);
+        }
         step += has("counts_first");
         advance(forcing);
         step += !has("counts_first");
@@ -169,6 +184,11 @@ static int model(void *context) {
         if (has("commits_by_the_clock")) {
             usleep(4000), is_due = step < STEPS && MPI_Wtime() > committed_at + 0.02;
             MPI_Bcast(&is_due, 1, MPI_INT, 0, WORLD);
+        }
+        if (step % INTERVAL == 0) {
+            if (has("receives_ahead") && !crash_is_past)
+                send_order(step / INTERVAL);
+            MPI_Wait(&transpose, MPI_STATUS_IGNORE);
         }
         if (is_due)
             commit(), committed_at = MPI_Wtime();

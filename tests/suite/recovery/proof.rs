@@ -79,9 +79,15 @@ impl Model {
 
 #[test]
 fn a_right_model_is_proved_with_no_further_start() {
-    for habits in
-        ["plain", "gathers", "counts_first", "commits_first", "commits_first gathers", "swaps names_again"]
-    {
+    for habits in [
+        "plain",
+        "gathers",
+        "counts_first",
+        "overlaps",
+        "commits_first",
+        "commits_first gathers",
+        "swaps names_again",
+    ] {
         c().assert_proved_at_once("CRASHES=17", habits);
     }
     c().assert_proved_at_once("CRASHES=17 LOST=1", "plain");
@@ -237,6 +243,13 @@ fn memory_that_an_array_has_left_between_two_commits_proves_nothing_against_it()
         c().assert_right(crash, "allocates names_again");
     }
     c().assert_refused("CRASHES=12", "allocates names_again forgets_speed", "height");
+}
+
+#[test]
+fn requests_in_flight_hide_only_the_arrays_that_they_write() {
+    c().assert_refused("CRASHES=17", "overlaps forgets_push", "speed");
+    c().assert_right("CRASHES=17", "receives_ahead");
+    c().assert_refused("CRASHES=17", "receives_ahead forgets_speed", "height");
 }
 
 #[test]

@@ -101,8 +101,12 @@ impl Protected {
         Some(self.places.get(name)?.array(name).ok()?.region).filter(is_mapped)
     }
 
+    pub fn find_all(&self) -> impl Iterator<Item = Region> {
+        self.places.keys().filter_map(|name| self.find(name))
+    }
+
     pub fn is_any_in_a_window(&self) -> bool {
-        rma::restores::may_any_hold(self.places.keys().filter_map(|name| self.find(name)))
+        rma::restores::may_any_hold(self.find_all())
     }
 
     /// Whether a second use of `name` is surely for a second array, since the model has done nothing after the first.

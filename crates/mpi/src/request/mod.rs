@@ -21,6 +21,7 @@ use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
 use crate::error::{Error, Result, fail};
+use crate::ft::watch;
 use crate::guard;
 use crate::handle::{Table, UNTABLED};
 use crate::io::access::FileRequest;
@@ -79,7 +80,7 @@ impl Mode for &Cell<Request> {
         }
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         let vacancy = REQUESTS.reserve()?;
-        let raw = comm.start(action);
+        let raw = watch::start(comm, action);
         if let Continuation::Create(child) = continuation {
             comm::begin_creating(child, raw);
         }
@@ -181,8 +182,15 @@ pub enum Kind {
 pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
 
 pub fn is_any_active() -> bool {
-    let is_active = |handle| REQUESTS.inspect(handle, |pending| pending.raw.is_some()).is_ok_and(|it| it);
-    REQUESTS.handles().into_iter().any(is_active)
+    !active().is_empty()
+}
+
+/// What the engine knows the active requests by. It has nothing for those of files, windows and the program's own.
+pub fn active() -> Vec<Option<raw::Request>> {
+    let of = |pending: &Pending| {
+        pending.raw.map(|raw| matches!(pending.kind, Kind::Once | Kind::Persistent(_)).then_some(raw))
+    };
+    REQUESTS.handles().into_iter().filter_map(|handle| REQUESTS.inspect(handle, of).ok()?).collect()
 }
 
 /// The one handle of all requests that were done as soon as they started, as most short sends are.

@@ -8,6 +8,7 @@ use shoal::raw::{self, Act, Action, PartitionedSend};
 use crate::abi::*;
 use crate::comm::Communicator;
 use crate::error::Result;
+use crate::ft::watch;
 use crate::request::{self, Continuation, Kind, Mode, Recipe};
 
 /// What a persistent request does at every start.
@@ -28,8 +29,8 @@ impl Standing {
     #[inline]
     pub fn start(&self, comm: &Communicator) -> Result<raw::Request> {
         Ok(match self {
-            Self::Message(make) => comm.start(make(comm)?),
-            Self::Collective(make, shadow) => shadow.start(make(comm)?),
+            Self::Message(make) => watch::start(comm, make(comm)?),
+            Self::Collective(make, shadow) => watch::start(shadow, make(comm)?),
             Self::PartitionedSend(send) => send.start(comm),
             Self::PartitionedReceive { action, .. } => comm.start(action.clone()),
         })
