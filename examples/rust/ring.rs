@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use shoal::{Communicator, Operation};
-use shoal_checkpoint::{Array, Checkpoints, Result, run_resilient};
+use shoal_checkpoint::{Array, Checkpoints, Result, enter_keeper, run_resilient};
 
 const STEPS: u64 = 300;
 const CELLS: usize = 1000;
@@ -37,6 +37,7 @@ fn model(world: Communicator, checkpoints: &mut Checkpoints) -> Result {
 }
 
 fn main() -> Result {
+    enter_keeper();
     let job = shoal::init()?;
     run_resilient(job.world(), model)?;
     Ok(job.finalize()?)

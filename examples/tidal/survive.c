@@ -1,5 +1,5 @@
-/* The forecast in Shoal's resilient loop. After a fault the library calls `run_pass` again, on the survivors and on the
- * spares that have taken the failed ranks' numbers. The sums keep their order, so the forecast ends on the same bits.
+/* The forecast in Shoal's resilient loop. After a fault the program starts again on every rank, and `protect` brings its state back.
+ * The sums keep their order, so the forecast ends on the same bits.
  */
 #define _POSIX_C_SOURCE 200809L
 #include "survive.h"
@@ -22,14 +22,11 @@ static void protect(Forecast *f) {
 }
 
 static int run_pass(void *forecast) {
-    static int passes;
     Forecast *f = forecast;
-    f->transpose.request = MPI_REQUEST_NULL; /* a fault has ended any that was in flight */
-    f->transpose.unchecked = false;
     protect(f);
     int replacement;
     MPIX_Is_replacement(&replacement);
-    if ((passes++ > 0 || replacement) && f->rank == 0)
+    if (replacement && f->rank == 0)
         printf("stepping again from step %" PRId64 "\n", f->step);
 
     while (f->step + f->options.checkpoint_every < f->options.steps) {

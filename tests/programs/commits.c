@@ -77,7 +77,7 @@ static int accumulate_and_commit(void *context) {
         static const int one = 1;
         MPI_Accumulate(&one, 1, MPI_INT, last, 0, 1, MPI_INT, MPI_SUM, window);
         if (step == ROUNDS / 2 && rank == 1 && !is_replacement)
-            raise(SIGKILL);
+            kill(getppid(), SIGKILL), pause();
         step++;
         MPIX_Checkpoint_commit();
     }

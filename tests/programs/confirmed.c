@@ -1,6 +1,6 @@
 /* Commits and confirms every 10 steps. In the environment:
  *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit; "return" ends the loop;
- *           "sync" has the last commit written, and then idles
+ *           "sync" has the last commit written, and then idles; "abort" aborts
  */
 #include "check.h"
 
@@ -29,6 +29,8 @@ static int model(void *unused) {
             continue;
         if (ends_by("return"))
             break;
+        if (ends_by("abort") && rank == 1)
+            MPI_Abort(WORLD, 9);
         if (ends_by("sync")) {
             int code = MPIX_Checkpoint_sync();
             CHECK(code == MPI_SUCCESS, "the class is %s", class_of(code) == MPI_ERR_IO ? "MPI_ERR_IO" : "another");
@@ -43,6 +45,8 @@ static int model(void *unused) {
 }
 
 static void loop(void) {
+    if (getenv("IGNORES_SIGTERM"))
+        signal(SIGTERM, SIG_IGN);
     MPIX_Run_resilient(model, NULL);
 }
 

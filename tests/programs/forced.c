@@ -1,17 +1,13 @@
 /* A resilient model that reads `forcing`, appends to `log` and writes `records` through MPI-IO. It never flushes or syncs.
- * tests/fortran/forced.F90 is its twin. The first process of rank VICTIM crashes before its call number CRASH_AT.
+ * tests/fortran/forced.F90 is its twin. In the first pass, rank VICTIM crashes before its call number CRASH_AT. If that is odd, so does its keeper.
  * With HAS_HEADER, it opens `forcing` before the loop, and reads a line of it there.
  */
-#include "check.h"
-
-#include <signal.h>
+#include "victims.h"
 
 static void count_call(void) {
     static int calls;
-    int is_spare;
-    MPIX_Is_replacement(&is_spare);
-    if (getenv("CRASH_AT") && ++calls == atoi(getenv("CRASH_AT")) && rank == atoi(getenv("VICTIM")) && !is_spare)
-        raise(SIGKILL);
+    if (getenv("CRASH_AT") && ++calls == atoi(getenv("CRASH_AT")) && rank == atoi(getenv("VICTIM")) && !has_restarted())
+        calls % 2 ? lose_own_rank() : (void)raise(SIGKILL);
 }
 
 #define CALL(call) (count_call(), call)

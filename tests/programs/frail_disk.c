@@ -4,7 +4,7 @@
  *   POWER_AT  that of the one before which the power goes. Every process then dies at its next
  *   FAIL_ON   a part of a name, on which every operation fails
  *   STALL_ON  one on which every operation waits until there is a file `go`
- *   PAUSE_ON  one of a folder. The first main thread to list that twice stops in between, with its id in the file `paused`
+ *   PAUSE_ON  one of a folder. The first main thread to list that twice stops in between, and so does its keeper. The file `paused` has their ids
  *
  * Each sync of a file copies it to ../durable/INODE, so that a test can take from each file what was never synced.
  */
@@ -36,8 +36,12 @@ static bool fails(const char *path) {
     int tally = open("../operations", O_WRONLY | O_CREAT | O_APPEND, 0600);
     long number = write(tally, ".", 1) == 1 ? lseek(tally, 0, SEEK_CUR) : 0;
     close(tally);
-    if (number >= setting("POWER_AT"))
+    if (number >= setting("POWER_AT")) {
+        /* A model's keeper loses its power too. */
+        if (getenv("PMI_SHOAL_KEEPER"))
+            kill(getppid(), SIGKILL);
         kill(getpid(), SIGKILL);
+    }
     while (getenv("STALL_ON") && strstr(path, getenv("STALL_ON")) && access("go", F_OK) != 0)
         usleep(1000);
     errno = EIO;
@@ -76,7 +80,7 @@ DIR *opendir(const char *path) {
         int note = strcmp(path, last) == 0 ? open("paused", O_WRONLY | O_CREAT | O_EXCL, 0600) : -1;
         snprintf(last, sizeof last, "%s", path);
         if (note >= 0)
-            dprintf(note, "%d", getpid()), close(note), raise(SIGSTOP);
+            dprintf(note, "%d %d\n", getppid(), getpid()), close(note), kill(getppid(), SIGSTOP), raise(SIGSTOP);
     }
     return REAL(opendir)(path);
 }

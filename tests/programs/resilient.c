@@ -1,17 +1,15 @@
 /* A model in the resilient loop, whose state at each step is known. Its halos go over a grid, and its sums over rows.
  *
  * The environment has the script, so that every job has the same command line:
- *   VICTIMS  the ranks whose first processes get SIGNAL (SIGKILL unless given) at step AT, as a mask of bits
+ *   VICTIMS  the ranks whose keepers and models get SIGNAL (SIGKILL unless given) at step AT of the first pass, as a mask of bits
  *   OUTPUT   a file in which each rank writes a byte at each step
  *   TWIST    something unusual to do; see `has_twist` below
  */
-#include "check.h"
-
-#include <signal.h>
+#include "victims.h"
 
 enum { STEPS = 50, COMMIT_EVERY = 10, HALO_BYTES = 300000, MOST_BYTES = 1 << 20 };
 
-/* Set before the loop, so the first values must come back if there is no checkpoint. */
+/* They are set before the loop. */
 static int step;
 static char field[MOST_BYTES];
 
@@ -27,23 +25,14 @@ static int field_bytes(void) {
     return rank == 1 ? 0 : MOST_BYTES / (rank + 1);
 }
 
-/* The lowest victim signals the others and then itself, since its death might take them out of the pass first. */
 static void meet_fate(void) {
-    static bool has_met;
-    int replacement, pids[size];
-    MPIX_Is_replacement(&replacement);
-    if (step != setting("AT", -1) || replacement || has_met)
+    if (step != setting("AT", -1) || has_restarted())
         return;
-    has_met = true;
     if (!has_twist("unconfirmed"))
         MPIX_Checkpoint_wait();
-    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
     if (has_twist("idles") && !getenv("SLURM_RESTART_COUNT"))
-        puts("ready"), pause();
-    long victims = setting("VICTIMS", 0);
-    for (int victim = size - 1; victims && rank == __builtin_ctzl(victims) && victim >= 0; victim--)
-        if (victims >> victim & 1)
-            kill(pids[victim], setting("SIGNAL", SIGKILL));
+        MPI_Barrier(WORLD), puts("ready"), pause();
+    signal_ranks(setting("VICTIMS", 0), setting("SIGNAL", SIGKILL));
 }
 
 static void take_step(MPI_Comm grid, MPI_Comm row, MPI_Win window) {
@@ -56,7 +45,7 @@ static void take_step(MPI_Comm grid, MPI_Comm row, MPI_Win window) {
     MPI_Irecv(&echo, 1, MPI_INT, 0, 0, MPI_COMM_SELF, &requests[0]);
     MPI_Irecv(incoming, halo_bytes, MPI_BYTE, west, 0, grid, &requests[1]);
     meet_fate();
-    /* The odd rank of each row waits only for the even one, which a fault takes out of the pass. */
+    /* The odd rank of each row waits only for the even one, and so meets no fault itself. */
     if (window != MPI_WIN_NULL && rank % 2 == 0)
         MPI_Sendrecv(NULL, 0, MPI_INT, (rank + 2) % size, 2, NULL, 0, MPI_INT, (rank + size - 2) % size, 2, grid, MPI_STATUS_IGNORE);
     if (window != MPI_WIN_NULL)

@@ -1,15 +1,16 @@
 /* Small models in the resilient loop, each with one kind of state beside its arrays. They work in the current directory.
  *
  * The first argument names the model. Each takes six steps, and commits and waits after the even ones. In the environment:
- *   VICTIMS  the ranks whose first processes crash in the middle of step 5, as a mask of bits
+ *   VICTIMS  the ranks that are lost in the middle of step 5 of the first pass, as a mask of bits
  *   STOP     the step after whose wait the job is aborted
  */
-#include "check.h"
+#include "victims.h"
 
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 enum { STEPS = 6, FATAL_STEP = 5 };
 
@@ -20,24 +21,9 @@ static long setting(const char *name) {
     return getenv(name) ? atol(getenv(name)) : 0;
 }
 
-static bool is_spare(void) {
-    int flag;
-    MPIX_Is_replacement(&flag);
-    return flag;
-}
-
-/* The lowest victim kills the others, since its death might take them out of the pass first. */
 static void lose_victims(void) {
-    static bool has_lost;
-    if (has_lost || is_spare())
-        return;
-    has_lost = true;
-    int pids[size];
-    long victims = setting("VICTIMS");
-    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
-    for (int victim = size - 1; victims && rank == __builtin_ctzl(victims) && victim >= 0; victim--)
-        if (victims >> victim & 1)
-            kill(pids[victim], SIGKILL);
+    if (!has_restarted())
+        signal_ranks(setting("VICTIMS"), SIGKILL);
 }
 
 static void meet_fate(void) {
@@ -115,10 +101,9 @@ static void lost_after_the_first_commit(void) {
     MPI_Barrier(WORLD);
 }
 
-/* The disk is stalled until the survivors have left their wait for it. */
+/* The disk is stalled until the next pass. */
 static void lost_during_the_wait(void) {
-    static int passes;
-    if (passes++ > 0 || is_spare()) {
+    if (has_restarted()) {
         run_on_rank_0("> go");
         return;
     }
@@ -131,8 +116,7 @@ static void lost_during_the_wait(void) {
 /* On a slow link, checkpoint 2 is on disk long before its copies arrive. A rank is lost in between. */
 static void abandoned(void) {
     static char field[8 << 20];
-    static int passes;
-    if (passes++ > 0 || is_spare())
+    if (has_restarted())
         MPI_Barrier(WORLD), MPI_Abort(WORLD, 9);
     if (step > 0)
         return;
@@ -140,7 +124,7 @@ static void abandoned(void) {
     MPIX_Checkpoint_protect("field", field, sizeof field, MPI_BYTE);
     step = 2, MPIX_Checkpoint_commit();
     if (rank == 1 && system("until [ -e saved/*/2-*/rank-0 -a -e saved/*/2-*/rank-1 ]; do sleep 0.01; done") == 0)
-        raise(SIGKILL);
+        lose_own_rank();
     MPI_Barrier(WORLD);
 }
 
@@ -279,7 +263,7 @@ static void kept_records(void) {
         while (count < step)
             if ((records[++count] = forcing ? getc(forcing) : EOF) == EOF && forcing && setting("CLOSES"))
                 fclose(forcing), forcing = NULL;
-        CHECK(records[step] == '0' + step || records[step] == EOF || records[step] == '\n', "step %ld has record %c", step, records[step]);
+        CHECK(records[step] == '0' + step, "step %ld has record %c", step, records[step]);
         if (step == 1)
             run_on_rank_0("mv forcing old && ln -s old forcing");
     }
@@ -298,22 +282,68 @@ static void placed_records(void) {
 }
 
 static void seed_of_each_pass(void) {
-    static int passes;
-    int seed = ++passes;
+    int seed = getpid(), least;
     MPI_Bcast(&seed, 1, MPI_INT, 0, WORLD);
     MPIX_Checkpoint_protect("seed", &seed, 1, MPI_INT);
     lose_victims();
     plain();
+    MPI_Allreduce(&seed, &least, 1, MPI_INT, MPI_MIN, WORLD);
+    CHECK(least == seed, "the ranks have two seeds");
 }
 
-static void *barrier(void *unused) {
-    MPI_Barrier(WORLD);
+static void *take_steps(void *unused) {
+    plain();
     return unused;
 }
 
-static void call_on_a_thread(void) {
+/* Another thread makes all the calls, the commits too. */
+static void calls_on_a_thread(void) {
     pthread_t thread;
-    pthread_create(&thread, NULL, barrier, NULL), pthread_join(thread, NULL);
+    pthread_create(&thread, NULL, take_steps, NULL), pthread_join(thread, NULL);
+}
+
+/* In step 5 of the first pass a call returns a fault, which no keeper has seen. The program then does as REACTION says. */
+static void returned_fault(void) {
+    const char *reaction = getenv("REACTION");
+    MPI_Comm side;
+    MPI_Comm_dup(WORLD, &side);
+    MPI_Comm_set_errhandler(side, MPI_ERRORS_RETURN);
+    while (next_step()) {
+        if (step != FATAL_STEP || rank != 1 || has_restarted())
+            continue;
+        MPIX_Comm_revoke(side);
+        if (class_of(MPI_Barrier(side)) == MPIX_ERR_REVOKED)
+            puts("the call has returned"), fflush(stdout);
+        step = -1;
+        if (strcmp(reaction, "return") == 0)
+            return;
+        if (strcmp(reaction, "abort") == 0)
+            MPI_Abort(WORLD, 9);
+        if (strcmp(reaction, "exit") == 0)
+            exit(3);
+        if (strcmp(reaction, "commit") == 0)
+            MPIX_Checkpoint_commit();
+        for (;;)
+            pause();
+    }
+}
+
+/* As by `killall -9`. */
+static void all_killed(void) {
+    while (next_step())
+        if (step == FATAL_STEP && getenv("KILLS")) {
+            int pids[size];
+            MPI_Gather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, 0, WORLD);
+            for (int victim = size - 1; rank == 0 && victim >= 0; victim--)
+                kill(pids[victim], SIGKILL);
+        }
+}
+
+/* Only the model of rank 1 dies. */
+static void crash(void) {
+    while (next_step())
+        if (step == FATAL_STEP && rank == 1 && !has_restarted())
+            raise(setting("SIGNAL"));
 }
 
 /* The array is there in steps 3 and 6, and has a count of 0 in between. */
@@ -331,11 +361,10 @@ static void seasonal_array(void) {
 static void late_array_of_a_spare(void) {
     static long sum;
     if (step == 4 && access("lost", F_OK)) {
-        int pids[size];
         MPIX_Checkpoint_protect("sum", &sum, 1, MPI_LONG);
-        MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
-        if (rank == 0)
-            fclose(fopen("lost", "w")), kill(pids[2], SIGKILL), raise(SIGKILL);
+        MPI_Barrier(WORLD);
+        run_on_rank_0("> lost");
+        signal_ranks(1 << 0 | 1 << 2, SIGKILL);
         MPI_Barrier(WORLD);
     }
     while (next_step())
@@ -383,15 +412,15 @@ static void own_message_beside_a_fault(void) {
 /* Only rank 0 needs the victim, and the others go on to the agreement. */
 static void own_agreement(void) {
     int flags = 16 | 1 << rank;
-    if (rank == 1 && !is_spare())
-        usleep(500000), raise(SIGKILL);
+    if (rank == 1 && !has_restarted())
+        usleep(500000), lose_own_rank();
     if (rank < 2)
         MPI_Sendrecv(NULL, 0, MPI_INT, !rank, 0, NULL, 0, MPI_INT, !rank, 0, WORLD, MPI_STATUS_IGNORE);
     MPIX_Comm_agree(WORLD, &flags);
     CHECK(flags == 16, "the flags are %d", flags);
 }
 
-/* The failed pass leaves the victim's first value on all ranks. */
+/* The failed pass has left the victim's first value on all ranks. */
 static void value_of_the_victim(void) {
     static int value = -1;
     if (value < 0)
@@ -427,15 +456,23 @@ static void kept_comm_of_one(void) {
         MPI_Barrier(own);
 }
 
-/* See `main`. */
+/* Each step ends with a round of the ring that `main` has set up. */
+static MPI_Request ring[2];
+static long received_step;
 static void early_request(void) {
-    plain();
+    while (next_step()) {
+        MPI_Startall(2, ring), MPI_Waitall(2, ring, MPI_STATUSES_IGNORE);
+        CHECK(received_step == step, "step %ld has the message of step %ld", step, received_step);
+    }
+    MPI_Request_free(&ring[0]), MPI_Request_free(&ring[1]);
 }
 
-/* Rank 1 crashes, and its spare kills rank 0 before it enters the loop. See `main`. */
+/* Rank 1 is lost, and its spare kills rank 0's keeper before it enters the loop. See `main`. */
 static void only_spares(void) {
-    if (rank == 0 && !is_spare())
-        CHECK(system("echo $PPID > pid") == 0, "no file");
+    if (rank == 0 && !has_restarted()) {
+        FILE *file = fopen("pid", "w");
+        fprintf(file, "%d\n", getppid()), fclose(file);
+    }
     plain();
 }
 
@@ -443,7 +480,8 @@ static void only_spares(void) {
 static void woken_rank(void) {
     while (next_step())
         if (step == 5 && getenv("PAUSE_ON")) {
-            run_on_rank_0("id=$(cat paused) && kill -CONT $id && while [ -e /proc/$id/exe ]; do sleep 0.01; done");
+            run_on_rank_0("read keeper model < paused && kill -CONT $model && sleep 1 && kill -CONT $keeper && "
+                          "while [ -e /proc/$model/exe ] || [ -e /proc/$keeper/exe ]; do sleep 0.01; done");
             MPI_Abort(WORLD, 9);
         }
 }
@@ -478,13 +516,12 @@ static void closed_output(void) {
 
 /* The others get the time to plan the write. */
 static void die_slowly(int signal) {
-    (void)signal, usleep(300000), raise(SIGKILL);
+    (void)signal, usleep(300000), lose_own_rank();
 }
 
 /* Rank 1 is lost as it copies its arrays. A stalled disk comes back only after the recovery. */
 static void lost_in_a_commit(void) {
-    static int passes;
-    if (passes++ > 0 || is_spare()) {
+    if (has_restarted()) {
         run_on_rank_0("> go");
         return;
     }
@@ -497,7 +534,7 @@ static void lost_in_a_commit(void) {
 
 /* This unwinds the pass as an exception does. */
 static void unwound(void) {
-    if (rank == 1 && !is_spare())
+    if (rank == 1 && !has_restarted())
         pthread_exit(NULL);
     plain();
 }
@@ -548,7 +585,8 @@ int main(int argc, char **argv) {
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
-        CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
+        CASE(seed_of_each_pass), CASE(calls_on_a_thread), CASE(returned_fault), CASE(all_killed), CASE(crash),
+        CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),
         CASE(lost_in_a_commit), CASE(unwound), CASE(lone_restore), CASE(late_result), CASE(monitored), CASE(long_result),
@@ -568,12 +606,14 @@ int main(int argc, char **argv) {
         setenv("SLURMD_NODENAME", address + strlen("top.a."), true);
     }
     forcing = fopen("forcing", "r");
-    if (model->run == early_request)
-        MPI_Send_init(&one, 1, MPI_LONG, 0, 0, WORLD, &(MPI_Request){0});
-    if (model->run == only_spares && is_spare() && rank == 1)
+    if (model->run == early_request) {
+        MPI_Send_init(&step, 1, MPI_LONG, (rank + 1) % size, 0, WORLD, &ring[0]);
+        MPI_Recv_init(&received_step, 1, MPI_LONG, (rank + size - 1) % size, 0, WORLD, &ring[1]);
+    }
+    if (model->run == only_spares && has_restarted() && rank == 1 && mkdir("killed", 0700) == 0)
         CHECK(system("kill -9 $(cat pid)") == 0, "rank 0 has gone");
-    if (setting("OTHER_DISK") && is_spare()) {
-        CHECK(system("cp -r saved old-copy") == 0, "no copy");
+    if (setting("OTHER_DISK") && has_restarted() && setting("VICTIMS") >> rank & 1) {
+        CHECK(system("[ -e old-copy ] || cp -r saved old-copy") == 0, "no copy");
         setenv("SHOAL_CHECKPOINT_DIR", "old-copy", true);
     }
     MPIX_Run_resilient(run_pass, model);

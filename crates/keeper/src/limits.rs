@@ -9,6 +9,9 @@ pub const CRASHES: u32 = 3;
 /// The same for faults of any kind. These are then such that starting again does not mend them.
 pub const FUTILE_PASSES: u32 = 10;
 
+/// Once one model has died of SIGKILL, the others get so long to die of it too, which would end the job. Such a recovery takes that much longer.
+pub const KILLING_TIME: Duration = Duration::from_millis(200);
+
 /// While the keepers wait for new spares: how often each looks whether a node has joined, and how often all try to rebuild
 /// anyway, since a silent spare may answer again.
 pub const NEWCOMER_POLL: Duration = Duration::from_millis(20);

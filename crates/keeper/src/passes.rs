@@ -20,7 +20,7 @@ use shoal::link::page::{Welcome, Word, word};
 
 use crate::birth::Births;
 use crate::input::Input;
-use crate::limits::{CRASHES, FUTILE_PASSES};
+use crate::limits::{CRASHES, FUTILE_PASSES, KILLING_TIME};
 use crate::model::{Model, Phase, withhold_launchers_files};
 use crate::orphans::Orphans;
 use crate::pass::{Outcome, Post};
@@ -42,6 +42,7 @@ const HAS_MET_OUTAGE: u32 = 1 << 7;
 const HAS_OBEYED: u32 = 1 << 8;
 const HAS_NOT_OBEYED: u32 = 1 << 9;
 const WAS_NOT_ASKED: u32 = 1 << 10;
+const WAS_KILLED: u32 = 1 << 11;
 
 /// What all keepers know alike. A spare is told it when they meet.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -164,12 +165,29 @@ impl<'job> Keeper<'job> {
                 self.fail(self.cause.clone())
             } else if raised & HAS_OBEYED != 0 {
                 (self.hooks.start_saving)();
+            } else if raised & WAS_KILLED != 0 && loss.is_none() && restarts().is_none() {
+                self.end_if_all_are_killed()?;
             }
             self.post.kill_model();
             self.post.signals.renew_request();
             self.orphans.iter().for_each(Orphans::kill);
             return self.count_pass(raised, loss.is_some() || raised & HAS_OBEYED != 0);
         }
+    }
+
+    /// Whoever kills the model on every rank, as by `killall -9`, means the job. The signals do not all come at once.
+    fn end_if_all_are_killed(&mut self) -> shoal::Result<()> {
+        let deadline = Instant::now() + KILLING_TIME;
+        while self.post.model.as_ref().is_some_and(|it| it.ending.is_none()) && Instant::now() < deadline {
+            self.post.step(Some(deadline));
+        }
+        let is_spared =
+            self.post.model.as_ref().and_then(Model::trouble).is_none_or(|it| it.kind != Kind::Kill);
+        let voter = Voter { comm: &self.comm, hooks: self.hooks };
+        if let (0, None) = self.post.during(None, || voter.any(is_spared.into()))? {
+            self.fail(self.cause.clone().map(|it| it.given_up("the model was killed on every rank")))
+        }
+        Ok(())
     }
 
     /// Calls the other keepers to the vote if need be, and returns this one's flags.
@@ -194,6 +212,7 @@ impl<'job> Keeper<'job> {
             (HAS_ENTERED_LOOP, matches!(phase, Some(Phase::Restartable | Phase::Leaving))),
             (HAS_COMMITTED, word(Word::Commits).load(Relaxed) > self.commits),
             (HAS_CRASHED, matches!(kind, Some(Kind::Crash | Kind::FailedStart))),
+            (WAS_KILLED, kind == Some(Kind::Kill)),
             (HAS_MET_FAULT, kind > Some(Kind::Purpose)),
             (HAS_MET_OUTAGE, kind == Some(Kind::Outage)),
             (HAS_OBEYED, has_obeyed),

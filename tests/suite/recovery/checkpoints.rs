@@ -69,7 +69,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn assert_resumes(&self, model: &str, step: &str) {
+    pub fn assert_resumes(&self, model: &str, step: &str) {
         let run = self.run("SHOAL_RESUME=on", model);
         assert_finished(&run);
         assert_eq!(run.value("from"), step, "{run}");
@@ -444,13 +444,17 @@ fn job_of_last_words(wrapper: &str) -> String {
 fn a_job_that_fails_after_finalizing_can_be_resumed() {
     let job = job_of_last_words("");
     let filtered = job_of_last_words("sh -c '$0 | sort'") + " > /dev/full";
-    for failing in
-        [format!("ENDING=fail {job}"), format!("ENDING=crash {job}"), format!("{job} > /dev/full"), filtered]
-    {
-        let site = Site::new();
+    // No process of the job outlives a filter, so that job's run is finished.
+    for (failing, resume) in [
+        (format!("ENDING=fail {job}"), "on"),
+        (format!("ENDING=crash {job}"), "on"),
+        (format!("{job} > /dev/full"), "on"),
+        (filtered, "finished"),
+    ] {
+        let (site, resume) = (Site::new(), format!("SHOAL_RESUME={resume}"));
         // The second has no checkpoint but the first's.
-        site.shell(&format!("! {failing} && ! SHOAL_RESUME=finished {failing}"));
-        site.shell(&format!("SHOAL_RESUME=finished {job} 2> errors && [ $(grep -cx resumed errors) = 2 ]"));
+        site.shell(&format!("! {failing} && ! {resume} {failing}"));
+        site.shell(&format!("{resume} {job} 2> errors && [ $(grep -cx resumed errors) = 2 ]"));
         site.shell(&has_only_a_finished_checkpoint("sa ved"));
     }
 }
@@ -492,11 +496,9 @@ fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
 #[test]
 fn a_users_file_makes_no_failed_job_lose_its_checkpoint() {
     let (site, job) = (Site::new(), job_of_last_words(""));
-    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/* && touch note"));
-    site.shell(&format!("! SHOAL_RESUME=finished ENDING=fail {job}"));
-    site.shell(&format!(
-        "SHOAL_RESUME=finished {job} 2> errors && grep -x resumed errors && {job} && ls */*/note"
-    ));
+    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/run-* && touch note"));
+    site.shell(&format!("! SHOAL_RESUME=on ENDING=fail {job}"));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && {job} && ls */*/note"));
 }
 
 #[test]

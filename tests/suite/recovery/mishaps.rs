@@ -73,11 +73,10 @@ fn meet_on_disk(model: &Program, mishap: &str, operation: usize) -> bool {
         if mishap == "POWER_AT" {
             lose_unsynced(&site, &site.path(""));
         }
-        let second = site.job("SHOAL_RESUME=on", model, "").layout("2,1").run();
+        let second = site.job("SHOAL_RESUME=finished", model, "").layout("2,1").run();
         assert!(second.status.success(), "{first}\n{second}");
         assert_reference_output(&site, &second);
-        // A job that has finished may have removed its checkpoint.
-        let is_owed = first.stdout.contains("saved 4") && !first.stdout.contains("finished");
+        let is_owed = first.stdout.contains("saved 4");
         assert!(!is_owed || second.value("from") >= "4", "{first}\n{second}");
     }
     fs::read(site.path("../operations")).unwrap().len() >= operation
@@ -155,8 +154,6 @@ fn input_from_before_the_loop_is_right_if_each_pass_rewinds_it_and_otherwise_an_
 }
 
 #[test]
-fn a_fault_inside_a_fortran_statement_is_an_error_and_no_hang() {
-    let (site, model) = (site_with_forcing(), in_fortran("forced-printing", "-DSUM_IN_PRINT"));
-    let run = site.job("CRASH_AT=5 VICTIM=1", &model, "").layout("3x1").options("--spares 1").run();
-    assert!(!run.status.success() && run.stderr.contains("a Fortran I/O statement unfinished"), "{run}");
+fn a_fault_inside_a_fortran_statement_is_recovered_from() {
+    assert!(crash_before_call(&in_fortran("forced-printing", "-DSUM_IN_PRINT"), 5, 1));
 }

@@ -64,6 +64,11 @@ fn the_checkpoint_before_stays_while_a_commit_is_unconfirmed() {
 }
 
 #[test]
+fn a_program_may_communicate_before_the_loop() {
+    finishes_from(losing(&[3], 25).env("TWIST", "early"), 20);
+}
+
+#[test]
 fn a_paused_rank_is_replaced() {
     finishes_from(losing(&[4], 15).env("SIGNAL", "19"), 10);
 }
@@ -103,7 +108,6 @@ fn a_loss_beyond_the_copies_gives_the_disks_checkpoint_or_an_error() {
 #[test]
 fn a_program_that_breaks_a_rule_is_told_which() {
     for (twist, cause) in [
-        ("early", "communicated before the resilient loop"),
         ("same_name", "two arrays have the name `step`"),
         ("pending", "a request is active"),
         ("unreceived", "a message waits for rank 5"),

@@ -1,4 +1,4 @@
-//! A survivor begins a pass as a spare does, and what the loop cannot carry over is refused before any fault.
+//! A pass finds nothing of the one before but its checkpoint, and what the loop cannot carry over is refused before any fault.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ fn a_scratch_file_goes_with_its_failed_pass_whichever_rank_is_lost() {
 }
 
 #[test]
-fn a_spare_takes_its_place_in_the_groups_that_survivors_have_kept() {
+fn a_group_from_before_the_loop_is_the_worlds_after_a_recovery() {
     outlives_a_crash("kept_group");
 }
 
@@ -42,7 +42,7 @@ fn a_failed_pass_leaves_no_buffer_attached() {
 }
 
 #[test]
-fn a_communicator_of_one_outlives_its_pass() {
+fn a_communicator_of_one_that_a_library_keeps_works_in_every_pass() {
     outlives_a_crash("kept_comm_of_one");
 }
 
@@ -81,8 +81,7 @@ fn site_with_forcing() -> Site {
 #[test]
 fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
     for habit in ["", "CLOSES=1"] {
-        let run = site_with_forcing().run(&format!("VICTIMS=2 {habit}"), "kept_records");
-        assert_failed(&run, "a read has found nothing");
+        assert_recovered(&site_with_forcing().run(&format!("VICTIMS=2 {habit}"), "kept_records"));
     }
 }
 
@@ -95,14 +94,36 @@ fn a_pass_may_close_a_stream_whose_place_it_has_set_or_open_it_again() {
 
 #[test]
 fn ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two() {
-    assert_failed(&Site::new().run("VICTIMS=2", "seed_of_each_pass"), "the first value of `seed` differs");
+    outlives_a_crash("seed_of_each_pass");
     outlives_a_crash("value_of_the_victim");
 }
 
 #[test]
-fn a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares() {
-    assert_failed(&Site::new().run("VICTIMS=0", "call_on_a_thread"), "another thread or an OpenMP region");
-    assert_finished(&Site::new().run("", "call_on_a_thread"));
+fn any_thread_may_meet_a_fault_and_commit() {
+    outlives_a_crash("calls_on_a_thread");
+}
+
+#[test]
+fn nothing_counts_that_a_pass_does_once_a_call_has_returned_a_fault() {
+    for reaction in ["return", "abort", "exit", "commit", "sleep"] {
+        let run = Site::new().run(&format!("REACTION={reaction}"), "returned_fault");
+        assert_recovered(&run);
+        assert!(run.stdout.contains("the call has returned") && run.stdout.contains("from 4"), "{run}");
+    }
+}
+
+#[test]
+fn a_crash_takes_no_spare() {
+    for signal in [9, 11] {
+        assert_recovered(&Site::new().run(&format!("SIGNAL={signal}"), "crash"));
+    }
+}
+
+#[test]
+fn killing_the_model_on_every_rank_ends_the_job_with_its_checkpoint_saved() {
+    let site = Site::new();
+    assert_failed(&site.run("KILLS=1 SHOAL_CHECKPOINT_INTERVAL=1h", "all_killed"), "killed on every rank");
+    site.assert_resumes("all_killed", "4");
 }
 
 #[test]
@@ -155,8 +176,8 @@ fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
 }
 
 #[test]
-fn a_request_from_before_the_loop_is_refused() {
-    assert_failed(&Site::new().run("", "early_request"), "from before the resilient loop");
+fn a_request_from_before_the_loop_works_in_every_pass() {
+    outlives_a_crash("early_request");
 }
 
 #[test]
@@ -242,7 +263,7 @@ fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
 }
 
 #[test]
-fn no_fault_jumps_over_pythons_interpreter() {
+fn python_recovers_under_any_error_handler() {
     let (python, script) = (
         Program::at(built("python/bin/python", "make mpi4py")),
         repository().join("tests/programs/fatal_pass.py"),
@@ -255,8 +276,7 @@ fn no_fault_jumps_over_pythons_interpreter() {
             .options("--spares 1")
             .run()
     };
-    let (fatal, returning) = (run("ERRORS_ARE_FATAL"), run("ERRORS_RETURN"));
-    assert_failed(&fatal, "MPI_Barrier");
-    assert!(!fatal.stderr.contains("going on from"), "{fatal}");
-    assert!(returning.status.success() && returning.stderr.contains("going on from"), "{returning}");
+    for run in ["ERRORS_ARE_FATAL", "ERRORS_RETURN"].map(run) {
+        assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    }
 }

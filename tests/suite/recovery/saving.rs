@@ -1,6 +1,6 @@
 //! However a job ends, its latest confirmed checkpoint is on disk. The model is confirmed.c, of which only step 10 is ever due.
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program};
 
 use super::checkpoints::{Site, assert_failed, assert_finished};
@@ -49,6 +49,27 @@ fn half_of_a_job_saves_the_checkpoint_without_a_quorum() {
     let site = Site::new();
     let job = model(&site, "ENDING=idle").options("--fault pause:node=0@5s");
     job.start("checkpoint 3 is saved in").end_with(Signal::KILL);
+    assert_next_job_starts_from(&site, "on", "30");
+}
+
+#[test]
+fn a_job_that_is_asked_to_end_saves_its_checkpoint_whether_it_obeys_or_not() {
+    let site = Site::new();
+    let (status, printed) = model(&site, "ENDING=idle").start("ready").end_with(Signal::TERM);
+    assert!(!status.success(), "{printed}");
+    assert_next_job_starts_from(&site, "on", "30");
+
+    let job = model(&site, "ENDING=idle IGNORES_SIGTERM=1").start("ready");
+    kill_process(Pid::from_raw(job.pid() as i32).unwrap(), Signal::TERM).unwrap();
+    job.await_cue("checkpoint 3 is saved in");
+    job.end_with(Signal::KILL);
+    assert_next_job_starts_from(&site, "on", "30");
+}
+
+#[test]
+fn a_job_that_aborts_saves_its_checkpoint_first() {
+    let site = Site::new();
+    assert_failed(&model(&site, "ENDING=abort").run(), "MPI_Abort");
     assert_next_job_starts_from(&site, "on", "30");
 }
 
