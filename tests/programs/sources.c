@@ -7,6 +7,7 @@
  *   appends all of them at step 0, and it adds one as the last pass ends
  *   once    one before the loop, one at step 0, and the rest after the loop
  *   closes  one before the loop and one at step 0, and it closes the stream as the last pass ends
+ *   inherits  all of them before the loop, from descriptor 3
  */
 #include <mpi.h>
 #include <signal.h>
@@ -35,7 +36,7 @@ static int model(void *unused) {
     MPIX_Is_replacement(&is_spare);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("level", &level, 1, MPI_INT);
-    if (does("again cycles") && read_sources(5) == 0 && does("cycles"))
+    if (does("again cycles") && (level = read_sources(5)) == 0 && does("cycles"))
         rewind(stdin);
     if (does("locks"))
         rewind(stdin), level = read_sources(5), mlockall(MCL_CURRENT);
@@ -62,6 +63,8 @@ int main(int argc, char **argv) {
     habit = argv[1];
     if (argc > 2)
         stdin = fopen(argv[2], does("appends") ? "r+" : "r");
+    if (does("inherits"))
+        stdin = fdopen(3, "r"), printf("set up with %d\n", read_sources(5));
     if (does("once closes"))
         level = read_sources(1);
     MPIX_Run_resilient(model, NULL);

@@ -10,6 +10,7 @@ pub mod long {
     mod resilient_loop;
     mod rollback;
     mod saving;
+    mod set_up;
     mod spare_identity;
     pub mod spares;
     mod streams;
