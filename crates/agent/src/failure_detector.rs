@@ -571,6 +571,13 @@ impl FailureDetector {
         Duration::from_millis(self.heard[node].silence_ms(clock))
     }
 
+    /// The age of a node's latest heartbeat, with this node's pauses in full. The answer that brought it may have lain in the queue,
+    /// so it is no younger than the last ping that was answered.
+    pub fn true_age(&self, job: &JobMap, node: Node, clock: Duration) -> Duration {
+        let age = self.silence(node, clock) + Duration::from_millis(self.heard[node].uncounted_ms);
+        if node == job.node { age } else { age.max(clock - self.answered_ping_at) }
+    }
+
     pub fn is_suspect(&self, node: Node, clock: Duration) -> bool {
         self.silence(node, clock) >= SUSPICION
     }

@@ -64,6 +64,14 @@ pub const SUCCESSION: Duration = Duration::from_secs(1);
 pub const OUTAGE_DEADLINE: Duration = Duration::from_secs(600);
 /// Idle spares stay this much longer for workers that are silent, whose deadline runs only from their first vote.
 pub const SPARE_GRACE: Duration = Duration::from_secs(30);
+/// A [lease](crate::Grant) ends this long after half of the job was last heard. A node is in doubt from then on too.
+pub const LEASE_TERM: Duration = SUSPICION;
+/// How long after its eviction a process may still have a lease. The rest beyond the term is for heartbeats in transit, which
+/// look that much younger, and for threads to stop.
+pub const LONGEST_LEASE: Duration = Duration::from_millis(3500);
+const _: () = assert!(LONGEST_LEASE.as_millis() >= LEASE_TERM.as_millis() + 5 * TICK.as_millis());
+// A lease outlasts a change of the agent's holder, even where gossip is slowest.
+const _: () = assert!(LEASE_TERM.as_millis() >= LONGEST_GAP.as_millis() + SUSPICION.as_millis() / 2);
 
 // Gossip.
 

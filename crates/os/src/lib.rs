@@ -18,6 +18,7 @@ mod fork_safe_list;
 mod fortran_runtime;
 pub mod fortran_units;
 pub mod freed;
+pub mod gate;
 pub mod guest_book;
 mod hints;
 pub mod hwloc;

@@ -199,3 +199,18 @@ pub const PROVIDER_SPIN_TIME: Duration = Duration::from_secs(2);
 
 /// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
 pub const START_UP_STACK_BYTES: usize = 512 << 10;
+
+/// How often the threads of a process without a lease look whether it is back.
+pub const GATE_POLL: Duration = Duration::from_millis(20);
+
+/// So many threads may start between two of the gate's looks, and still be held at once. Any more are held at its next look.
+pub const SPARE_TIMERS: usize = 64;
+
+/// The gate's thread allocates nothing for up to so many threads. Only the room that is used takes memory.
+pub const GATE_THREADS: usize = 1 << 15;
+
+/// The gate's thread may have to take leave of a launcher.
+pub const GATE_STACK_BYTES: usize = 256 << 10;
+
+/// A short slice lets the gate's thread in ahead of one that computes.
+pub const GATE_TIME_SLICE: Duration = Duration::from_micros(300);

@@ -1,7 +1,7 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: beat, report, two queues, life | buffers ...
+//! | lease, clock | view, news | for each process: beat, report, two queues, grant, life | buffers ...
 //! ```
 //! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
@@ -17,8 +17,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_agent::Vitals;
-use shoal_os::{Region, life};
+use shoal_agent::{Grant, Vitals};
+use shoal_os::{Region, gate, life};
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
@@ -48,6 +48,9 @@ const PROCESSES: usize = 5 * LINE_BYTES;
 
 const BEAT: usize = 0;
 const REPORT: usize = 8;
+/// The latest end of the process's own lease in nanoseconds on the node's clock, or [`EVICTED`]. It only grows.
+const GRANT: usize = 32;
+const EVICTED: u64 = u64::MAX;
 const LIFE: usize = LINE_BYTES - life::BYTES;
 
 /// The latest [control messages](super::messages) to a process from the holder, and from it to the holder.
@@ -133,6 +136,27 @@ impl Block {
 
     pub fn all_vitals(&self) -> Vec<Vitals> {
         (0..self.locals).map(|local| self.vitals(local)).collect()
+    }
+
+    /// Takes what the agent has granted to a process. A deposed holder that does so late takes nothing back.
+    pub fn grant(&self, local: usize, grant: Grant) {
+        let word = match grant {
+            Grant::Until(end) => end.as_nanos() as u64,
+            Grant::Evicted => EVICTED,
+        };
+        self.word(line(local) + GRANT).fetch_max(word, SeqCst);
+    }
+
+    /// A process's own lease, as its [gate] takes it. It lasts at least while timeouts are suspended, since nobody is evicted then.
+    pub fn granted(&self, local: usize) -> u64 {
+        match self.word(line(local) + GRANT).load(SeqCst) {
+            EVICTED => gate::EVICTED,
+            end_ns => {
+                let suspended_until = Duration::from_millis(self.word(SUSPENSION).load(Relaxed));
+                let end = self.clock_origin() + Duration::from_nanos(end_ns).max(suspended_until);
+                end.as_nanos().try_into().unwrap_or(gate::ENDLESS)
+            }
+        }
     }
 
     /// Replaces a process's report. Returns whether the caller must ring the agent's eventfd.

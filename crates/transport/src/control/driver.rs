@@ -85,6 +85,9 @@ impl<'a> Driver<'a> {
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
         }
+        for (local, grant) in self.agent.leases().enumerate() {
+            block.grant(local, grant);
+        }
         let directory = &self.control.setup.directory;
         for (node, newcomer) in self.agent.newcomers() {
             directory.introduce(node, &newcomer.address);

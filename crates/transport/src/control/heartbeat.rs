@@ -7,17 +7,16 @@ use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use shoal_os::libfabric::SpinWatch;
-use shoal_os::{life, process};
+use shoal_os::{gate, life, process};
 
 use super::arena::DoubleBuffer;
 use super::block::{HolderBuffers, MessageQueue};
 use super::driver::{Driver, next_beat};
-use super::limits::{HEAP_BYTES, LONG_PAUSE, STACK_BYTES, TIME_SLICE};
+use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
 use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
 
 /// What the thread and its handle share.
@@ -25,30 +24,10 @@ struct Shared {
     control: Arc<NodeControl>,
     local: usize,
     is_stopping: AtomicBool,
-    pauses: Pauses,
+    /// Where each beat copies the process's own lease.
+    lease_word: OnceLock<&'static AtomicU64>,
     /// Rung when the view has changed, or a control message has come.
     view_event_fd: Arc<EventFd>,
-}
-
-/// When the process last ran, and when it last woke from a [`LONG_PAUSE`]. Both are on the node's clock, and 0 stands for never.
-#[derive(Default)]
-struct Pauses {
-    ran_at_ns: AtomicU64,
-    woke_at_ns: AtomicU64,
-}
-
-impl Pauses {
-    /// The caller may be the first thread to run after the pause.
-    fn woke_at(&self, now: Duration) -> Option<Duration> {
-        let [ran_at, woke_at] = [&self.ran_at_ns, &self.woke_at_ns]
-            .map(|time| Some(Duration::from_nanos(time.load(SeqCst))).filter(|time| !time.is_zero()));
-        if now.saturating_sub(ran_at?) >= LONG_PAUSE { Some(now) } else { woke_at }
-    }
-
-    fn note_beat(&self, now: Duration) {
-        self.woke_at_ns.store(self.woke_at(now).unwrap_or_default().as_nanos() as u64, SeqCst);
-        self.ran_at_ns.store(now.as_nanos() as u64, SeqCst);
-    }
 }
 
 /// This process's beats, its report and its copy of the view. Dropping it tells the node that the process has ended.
@@ -67,7 +46,7 @@ impl HeartbeatThread {
             control,
             local,
             is_stopping: AtomicBool::new(false),
-            pauses: Pauses::default(),
+            lease_word: OnceLock::new(),
             view_event_fd,
         });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
@@ -78,6 +57,8 @@ impl HeartbeatThread {
         let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
         self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
             process::request_time_slice(TIME_SLICE);
+            // Only this thread can bring a lease back.
+            gate::exempt_this_thread();
             process::reserve_heap(HEAP_BYTES);
             match panic::catch_unwind(AssertUnwindSafe(|| shared.run(handler, ready, fail))) {
                 Ok(Ok(())) => {}
@@ -113,10 +94,10 @@ impl HeartbeatThread {
         block.new_view(&mut self.view_seen).expect("a view has room")
     }
 
-    /// How long ago this process woke from a pause in which the job could have left it out.
-    pub fn time_since_long_pause(&self) -> Option<Duration> {
-        let now = self.shared.control.files.block.now();
-        Some(now.saturating_sub(self.shared.pauses.woke_at(now)?))
+    /// From now on keeps this process's own lease in `word`, for a [gate].
+    pub fn publish_lease(&self, word: &'static AtomicU64) {
+        self.shared.lease_word.get_or_init(|| word);
+        self.shared.copy_lease();
     }
 
     /// The job's directory.
@@ -166,6 +147,13 @@ impl Drop for HeartbeatThread {
 }
 
 impl Shared {
+    fn copy_lease(&self) {
+        if let Some(word) = self.lease_word.get() {
+            let NodeControl { files, setup, .. } = &*self.control;
+            word.store(if setup.timeouts { files.block.granted(self.local) } else { gate::ENDLESS }, SeqCst);
+        }
+    }
+
     fn run(
         &self,
         mut handler: MessageHandler,
@@ -200,9 +188,8 @@ impl Shared {
             if provider.is_spinning() {
                 fail("libfabric's provider does not return from a call; set SHOAL_TRANSPORT=tcp");
             }
-            let now = block.now();
-            block.beat(self.local, now);
-            self.pauses.note_beat(now);
+            block.beat(self.local, block.now());
+            self.copy_lease();
             let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
             if std::mem::replace(&mut rung, versions) != versions {
                 self.view_event_fd.ring();

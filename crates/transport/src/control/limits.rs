@@ -5,9 +5,6 @@ use std::time::Duration;
 /// How often the lease may double while holder after holder loses it in the middle of a turn.
 pub const LEASE_DOUBLINGS: u64 = 3;
 
-/// A process that has not run for this long may have been left out, which takes a silence of 7.2 s.
-pub const LONG_PAUSE: Duration = Duration::from_secs(6);
-
 /// The smallest buffer. Sizes are powers of two, so every offset is a multiple of this.
 pub const SMALLEST_BUFFER_BYTES: usize = 256;
 

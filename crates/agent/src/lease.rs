@@ -1,0 +1,72 @@
+//! Until when a process may act on its own authority, though it hears nothing more.
+//!
+//! No process is evicted before a majority of the electors hold that proposal in their failure logs, and a failure log travels with
+//! every heartbeat. So take heartbeats of half the electors, of which the oldest is from time *t*. If no such proposal has come
+//! with them, nobody had evicted the process at *t*, and its lease runs until *t* + [`LEASE_TERM`]. Whoever knows of an eviction
+//! thus need only wait for that long.
+
+use std::time::Duration;
+
+use shoal_wire::RangeSet;
+
+use super::limits::LEASE_TERM;
+use super::{Agent, State};
+
+/// What the agent's last run has found for one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grant {
+    /// A lease until this time on the node's clock, which may have passed. A later end that was granted before still holds.
+    Until(Duration),
+    /// The job has gone on without the process.
+    Evicted,
+}
+
+impl Agent {
+    /// The lease of each process, by index on the node.
+    pub fn leases(&self) -> impl Iterator<Item = Grant> {
+        let State { detector, ran_at, .. } = &self.state;
+        let votes = &detector.failure_log().eviction_state;
+        let proposal = votes.proposal.as_ref().map(|(_, proposal)| proposal);
+        let electors = detector.electors(&self.job);
+        // The proposal may have been carried, and the next vote is then among other electors.
+        let successors = proposal.map(|it| electors.union(&it.enrolled).without(&it.evicted).without(detector.failed()));
+        let age = self.age_of_half(&electors).max(successors.map_or(Duration::ZERO, |it| self.age_of_half(&it)));
+        let is_admitted = self.job.node < self.job.nodes();
+        let end = ran_at.filter(|_| is_admitted).map_or(Duration::ZERO, |now| (now + LEASE_TERM).saturating_sub(age));
+        self.job.own().map(move |process| {
+            if votes.evicted.contains(process) {
+                Grant::Evicted
+            } else if detector.failed().contains(process) || proposal.is_some_and(|it| it.evicted.contains(process)) {
+                Grant::Until(Duration::ZERO)
+            } else {
+                Grant::Until(end)
+            }
+        })
+    }
+
+    /// The processes that are known here to have been evicted, each as its node and its index on that.
+    pub fn evicted(&self) -> impl Iterator<Item = (usize, usize)> {
+        let evicted = &self.state.detector.failure_log().eviction_state.evicted;
+        self.job.nodes_of(evicted).flat_map(move |node| {
+            let residents = self.job.on(node).enumerate();
+            residents.filter(|&(_, process)| evicted.contains(process)).map(move |(local, _)| (node, local))
+        })
+    }
+
+    /// How far back one must go to find heartbeats of half of these electors.
+    fn age_of_half(&self, electors: &RangeSet) -> Duration {
+        let State { detector, clock, .. } = &self.state;
+        let mut ages: Vec<_> = self
+            .job
+            .nodes_of(electors)
+            .map(|node| (detector.true_age(&self.job, node, *clock), electors.within(self.job.on(node)).len()))
+            .collect();
+        ages.sort_unstable();
+        let (needed, mut heard) = (electors.len().div_ceil(2), 0);
+        let enough = ages.into_iter().find(|&(_, votes)| {
+            heard += votes;
+            heard >= needed
+        });
+        enough.map_or(Duration::MAX, |(age, _)| age)
+    }
+}
