@@ -7,9 +7,11 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shoal_wire::RangeSet;
 
-use super::limits::LEASE_TERM;
+use super::control::FailureLog;
+use super::limits::{LEASE_TERM, LONGEST_LEASE};
 use super::{Agent, State};
 
 /// What the agent's last run has found for one process.
@@ -21,7 +23,30 @@ pub enum Grant {
     Evicted,
 }
 
+/// How many processes are known to have been left out, and the clock when the last of them became known.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LeftOut {
+    count: usize,
+    known_at: Duration,
+}
+
+impl LeftOut {
+    /// Takes the latest failure log. Returns whether a process that it leaves out may still have a lease.
+    pub fn may_have_lease(&mut self, failure_log: &FailureLog, clock: Duration) -> bool {
+        let left_out = failure_log.evicted().union(&failure_log.withdrawn);
+        if left_out.len() > self.count {
+            *self = Self { count: left_out.len(), known_at: clock };
+        }
+        clock < self.known_at + LONGEST_LEASE && !failure_log.dead.covers(&left_out)
+    }
+}
+
 impl Agent {
+    /// Whether the node's ranks get no agreement's decision while a process that was left out may still have a lease.
+    pub fn set_awaits_leases(&mut self, awaits_leases: bool) {
+        self.awaits_leases = awaits_leases;
+    }
+
     /// The lease of each process, by index on the node.
     pub fn leases(&self) -> impl Iterator<Item = Grant> {
         let State { detector, ran_at, .. } = &self.state;
@@ -29,14 +54,20 @@ impl Agent {
         let proposal = votes.proposal.as_ref().map(|(_, proposal)| proposal);
         let electors = detector.electors(&self.job);
         // The proposal may have been carried, and the next vote is then among other electors.
-        let successors = proposal.map(|it| electors.union(&it.enrolled).without(&it.evicted).without(detector.failed()));
-        let age = self.age_of_half(&electors).max(successors.map_or(Duration::ZERO, |it| self.age_of_half(&it)));
+        let successors =
+            proposal.map(|it| electors.union(&it.enrolled).without(&it.evicted).without(detector.failed()));
+        let age =
+            self.age_of_half(&electors).max(successors.map_or(Duration::ZERO, |it| self.age_of_half(&it)));
         let is_admitted = self.job.node < self.job.nodes();
-        let end = ran_at.filter(|_| is_admitted).map_or(Duration::ZERO, |now| (now + LEASE_TERM).saturating_sub(age));
+        let end = ran_at
+            .filter(|_| is_admitted)
+            .map_or(Duration::ZERO, |now| (now + LEASE_TERM).saturating_sub(age));
         self.job.own().map(move |process| {
             if votes.evicted.contains(process) {
                 Grant::Evicted
-            } else if detector.failed().contains(process) || proposal.is_some_and(|it| it.evicted.contains(process)) {
+            } else if detector.failed().contains(process)
+                || proposal.is_some_and(|it| it.evicted.contains(process))
+            {
                 Grant::Until(Duration::ZERO)
             } else {
                 Grant::Until(end)
@@ -59,7 +90,9 @@ impl Agent {
         let mut ages: Vec<_> = self
             .job
             .nodes_of(electors)
-            .map(|node| (detector.true_age(&self.job, node, *clock), electors.within(self.job.on(node)).len()))
+            .map(|node| {
+                (detector.true_age(&self.job, node, *clock), electors.within(self.job.on(node)).len())
+            })
             .collect();
         ages.sort_unstable();
         let (needed, mut heard) = (electors.len().div_ceil(2), 0);

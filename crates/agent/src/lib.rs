@@ -54,6 +54,7 @@ use self::fragments::Assembly;
 use self::gossip::Gossip;
 use self::held_news::HeldNews;
 pub use self::lease::Grant;
+use self::lease::LeftOut;
 pub use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, LEASE_TERM, LONGEST_LEASE, OUTAGE_DEADLINE};
 use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
@@ -123,6 +124,7 @@ pub struct Agent {
     /// Whether any report is new since the last run.
     has_new_reports: bool,
     is_cut_off: bool,
+    awaits_leases: bool,
     datagrams: Vec<(Node, Packet)>,
     assembly: Assembly,
     published: Option<View>,
@@ -143,6 +145,7 @@ struct State {
     stall_queries: StallQueries,
     agreements: Agreements,
     held_news: HeldNews,
+    left_out: LeftOut,
 }
 
 /// Which processes, by sorted index, are on which node.
@@ -191,6 +194,7 @@ impl Agent {
             stall_queries: StallQueries::default(),
             agreements: Agreements::default(),
             held_news: HeldNews::default(),
+            left_out: LeftOut::default(),
         };
         // A newcomer's process that dies as it starts has lost no work.
         let phase = if job.node < job.founders { Phase::Working } else { Phase::Done };
@@ -203,6 +207,7 @@ impl Agent {
             applications: Applications::default(),
             has_new_reports: false,
             is_cut_off: false,
+            awaits_leases: false,
             datagrams: Vec::new(),
             assembly: Assembly::default(),
             published: None,
@@ -469,7 +474,7 @@ impl Agent {
     fn new_view(&mut self) -> Option<Vec<u8>> {
         let Self {
             job,
-            state: State { clock, detector, gossip, stall_queries, agreements, held_news, .. },
+            state: State { clock, detector, gossip, stall_queries, agreements, held_news, left_out, .. },
             reports,
             attendance,
             ..
@@ -493,6 +498,9 @@ impl Agent {
             lost: if may_finalize { detector.lost(job, *clock) } else { RangeSet::EMPTY },
             may_dismiss_spares: detector.is_nobody_working(job, *clock, job.spare_timeout()),
         };
+        if self.awaits_leases && left_out.may_have_lease(&view.failure_log, *clock) {
+            view.decisions.clear();
+        }
         held_news.withhold(&mut view, (job, detector, *clock), reports);
         (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
     }

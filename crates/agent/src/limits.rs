@@ -70,8 +70,6 @@ pub const LEASE_TERM: Duration = SUSPICION;
 /// look that much younger, and for threads to stop.
 pub const LONGEST_LEASE: Duration = Duration::from_millis(3500);
 const _: () = assert!(LONGEST_LEASE.as_millis() >= LEASE_TERM.as_millis() + 5 * TICK.as_millis());
-// A lease outlasts a change of the agent's holder, even where gossip is slowest.
-const _: () = assert!(LEASE_TERM.as_millis() >= LONGEST_GAP.as_millis() + SUSPICION.as_millis() / 2);
 
 // Gossip.
 

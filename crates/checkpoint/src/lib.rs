@@ -46,7 +46,7 @@ mod windows;
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
-pub use crate::resilient::{check_no_earlier_loop, run_resilient, run_resilient_with};
+pub use crate::resilient::{check_no_earlier_loop, run_resilient};
 pub use crate::windows::{Moments, WindowUse};
 
 /// Prints a line in one write, so that ranks do not interleave.

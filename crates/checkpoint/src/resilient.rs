@@ -45,16 +45,6 @@ pub fn run_resilient<'job, T>(
     world: Communicator<'job>,
     pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
 ) -> Result<T> {
-    run_resilient_with(world, || {}, pass)
-}
-
-/// Like [`run_resilient`], for a binding. Some thread calls `on_exclusion` when this process learns that it is out of the job,
-/// perhaps more than once. That must not call the library.
-pub fn run_resilient_with<'job, T>(
-    world: Communicator<'job>,
-    on_exclusion: fn(),
-    pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
-) -> Result<T> {
     check_no_earlier_loop()?;
     HAS_RUN.store(true, Ordering::Relaxed);
     if !world.is_world() || world.has_been_used() {
@@ -64,13 +54,7 @@ pub fn run_resilient_with<'job, T>(
         );
     }
     let checkpoints = Checkpoints::new(world.clone())?;
-    let spared = checkpoints.folder_name();
-    // The files of a rank that was left out may be another's by now. If this fails, the program still gets its error.
-    let give_up_files = move || {
-        drop(shoal_os::open_files::disconnect_all(&spared));
-        on_exclusion();
-    };
-    world.watching_for_exclusion(give_up_files, || run_passes(checkpoints, pass))
+    world.under_lease(outage_deadline(), || run_passes(checkpoints, pass))?
 }
 
 fn run_passes<'job, T>(
@@ -139,8 +123,11 @@ fn run_passes<'job, T>(
 }
 
 fn is_overdue(comm: &Communicator, since: Instant) -> bool {
-    let patience = Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline);
-    since.elapsed() >= patience && comm.has_timeouts()
+    since.elapsed() >= outage_deadline() && comm.has_timeouts()
+}
+
+fn outage_deadline() -> Duration {
+    Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline)
 }
 
 /// Whether a rank of this one's launcher has obeyed a request to end. Those of other launchers may still want spares.
@@ -187,6 +174,7 @@ fn begin<'job>(
     checkpoints: &mut Checkpoints<'job>,
     last_fault: Option<&Error>,
 ) -> Result<Communicator<'job>> {
+    checkpoints.comm.await_lapsed_leases();
     let number = checkpoints.begin_pass()?;
     let comm = &checkpoints.comm;
     if let (true, Some(fault)) = (first_rank(comm, last_fault.is_some())? == Some(comm.rank()), last_fault) {

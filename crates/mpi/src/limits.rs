@@ -48,6 +48,3 @@ pub const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Replaces [`WAIT_AFTER_FAILURE`] after a silence or a broken link. Finding those can take 9.8 of the 10 s
 /// that are promised, and the other requests have had that time too.
 pub const WAIT_AFTER_SLOW_FAILURE: Duration = Duration::from_millis(200);
-
-/// The stack of the thread that ends a rank which was left out while it computes.
-pub const ENDING_STACK_BYTES: usize = 1 << 20;

@@ -199,7 +199,9 @@ impl Timers {
         rustix::fs::seek(tasks, SeekFrom::Start(0))?;
         let mut entries = RawDir::new(tasks, &mut buffer);
         while let Some(entry) = entries.next() {
-            let Some(id) = entry?.file_name().to_str().ok().and_then(|name| name.parse().ok()) else { continue };
+            let Some(id) = entry?.file_name().to_str().ok().and_then(|name| name.parse().ok()) else {
+                continue;
+            };
             match self.threads.binary_search_by_key(&id, |thread| thread.id) {
                 Ok(place) => self.threads[place].is_listed = true,
                 Err(place) => {
@@ -244,7 +246,13 @@ impl Timer {
         let setting = [Timespec::default(), due];
         // SAFETY: the timer is this one's, and the kernel reads a period and a time.
         unsafe {
-            libc::syscall(libc::SYS_timer_settime, self.0, libc::TIMER_ABSTIME, &setting, ptr::null_mut::<c_void>())
+            libc::syscall(
+                libc::SYS_timer_settime,
+                self.0,
+                libc::TIMER_ABSTIME,
+                &setting,
+                ptr::null_mut::<c_void>(),
+            )
         };
     }
 }

@@ -2,21 +2,18 @@
 
 use std::ffi::{OsStr, c_int};
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::io::Errno;
 
-use crate::descriptor::above_standard;
 use crate::exit::{descriptors_with_output, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
 
-unsafe extern "C" {
-    fn __fpurge(stream: *mut libc::FILE);
-}
+unsafe extern "C" {}
 
 /// A descriptor, and its file.
 #[derive(Clone)]
@@ -139,25 +136,6 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
 fn write_out(stream: *mut libc::FILE, is_writing: bool) -> io::Result<()> {
     // SAFETY: `with_streams_of` has lent the stream.
     check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
-}
-
-/// Keeps what any language has buffered from reaching the regular files that are open now: each further use of them fails.
-/// The standard streams stay usable for last words, and only lose what C holds. See [`sync_all`] for `spared`.
-pub fn disconnect_all(spared: &OsStr) -> io::Result<()> {
-    let dead_end =
-        above_standard(|| rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
-    let disconnect = |file: OpenFile| {
-        if file.descriptor > libc::STDERR_FILENO {
-            return redirect(file.descriptor, dead_end.as_fd());
-        }
-        with_streams_of(file.descriptor, |stream, _| {
-            // SAFETY: the stream is lent.
-            unsafe { __fpurge(stream) };
-            Ok(())
-        })
-    };
-    // One that fails must not spare the rest.
-    outputs(spared)?.map(disconnect).fold(Ok(()), Result::and)
 }
 
 /// Makes a descriptor of the program's stand for the same as `target`.

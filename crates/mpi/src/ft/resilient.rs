@@ -6,22 +6,20 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex, Once};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::jump::{Landing, with_landing};
-use shoal_os::process::spawn_library_thread;
 use shoal_os::unwinding::{Escape, contain};
 
 use super::arrays::Protected;
 use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::{abort, init};
-use crate::error::errhandler::{Listener, Owner};
+use crate::error::errhandler::Listener;
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
-use crate::limits::ENDING_STACK_BYTES;
 use crate::p2p::matched::MESSAGES;
 use crate::{comm, request, rma};
 
@@ -82,10 +80,8 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
     let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);
     MAY_RECOVER.store(init::get()?.expects_spares(), Ordering::Relaxed);
-    let result = shoal_checkpoint::run_resilient_with(
-        Communicator::world_of(init::get()?),
-        end_if_doomed,
-        |world, checkpoints| {
+    let result =
+        shoal_checkpoint::run_resilient(Communicator::world_of(init::get()?), |world, checkpoints| {
             let rank = world.rank();
             // SAFETY: `join_unchecked` was given the same word.
             let world = world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new");
@@ -125,8 +121,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                     Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
                 }
             }
-        },
-    );
+        });
     MAY_RECOVER.store(false, Ordering::Relaxed);
     result?;
     baseline.bookmarks.put_back().map_err(|cause| Error::new(ERR_IO, cause))
@@ -134,22 +129,6 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
 
 fn check_own_membership(call: &str) -> Result {
     Ok(comm::get(COMM_WORLD)?.check_own_membership(call)?)
-}
-
-/// A pass that was left out could open the survivors' files anew. So if its error will be fatal, it does not run on to its next call.
-fn end_if_doomed() {
-    static ONCE: Once = Once::new();
-    let end = || {
-        if let Err(error) = check_own_membership("the pass")
-            && error.failure().is_some()
-            && lock(&PASS).as_ref().is_some_and(|pass| pass.fault.is_none())
-        {
-            let error = error.in_call("MPIX_Run_resilient");
-            Listener::to(&error, Owner::Comm(COMM_NULL)).end_if_fatal(&error);
-        }
-    };
-    // The caller holds the engine.
-    ONCE.call_once(|| drop(spawn_library_thread("shoal-left-out", ENDING_STACK_BYTES, end)));
 }
 
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
@@ -186,7 +165,7 @@ pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
         pass.older.requests.clone()
     };
     let job = init::get().ok()?;
-    job.give_up_pass();
+    job.revoke_all();
     let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region(true))?;
     // Their buffers may be on the stack that is about to be left.
     if is_unasked {

@@ -94,12 +94,19 @@ impl<'job> Communicator<'job> {
         self.raw.revoke_all_on(is_fault);
     }
 
-    /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
-    pub fn watching_for_exclusion<T>(&self, work: impl Fn() + Send + 'static, body: impl FnOnce() -> T) -> T {
-        self.job.on_exclusion(Some(Box::new(work)));
-        let result = body();
-        self.job.on_exclusion(None);
-        result
+    /// Runs `body` under this process's lease. While that has lapsed all its threads are held, and if the job goes on without it, it ends.
+    pub fn under_lease<T>(&self, patience: std::time::Duration, body: impl FnOnce() -> T) -> Result<T> {
+        self.raw.under_lease(patience, body).map_err(crate::Error::startup)
+    }
+
+    /// From now on this process's lease is also that of the models which it [keeps](crate::link).
+    pub fn lend_lease(&self) {
+        self.raw.publish_lease(crate::link::lease());
+    }
+
+    /// Returns once no process that is known here to have been left out can have a lease.
+    pub fn await_lapsed_leases(&self) {
+        self.raw.await_lapsed_leases();
     }
 
     /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.

@@ -32,6 +32,9 @@ pub struct Settings {
     pub emulation: Option<RawFd>,
     /// `SHOAL_EXCUSED`
     pub excused: Option<PathBuf>,
+    /// `SHOAL_GATE`. It keeps a rank that recovers by hand from writing after it was left out. It is off since a rank that is cut off
+    /// is owed its error, and one that is held gets none. Turn it on if survivors take over a lost rank's files. See journal/gate.md.
+    pub gate: bool,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
     /// `SHOAL_JOIN`
@@ -243,6 +246,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |_, _| Some(()),
     },
     Setting {
+        name: "SHOAL_GATE",
+        takes: "on or off",
+        default: "off",
+        about: "For a program that recovers by hand: a rank that is out of touch with the job is held, and ends if it is left out. An agree, shrink or rebuild then returns only when no such rank can write. The resilient loop always does this. Give it to every process.",
+        apply: |settings, text| switch(text).map(|on| settings.gate = on),
+    },
+    Setting {
         name: "SHOAL_HANDOVER",
         takes: "a file descriptor",
         default: "the death of a whole node looks like silence",
@@ -415,6 +425,7 @@ impl Default for Settings {
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
             excused: None,
+            gate: false,
             handover: None,
             join: Join::Off,
             join_directory: None,

@@ -147,6 +147,7 @@ pub(crate) fn finish() {
             await_kill()
         }
         IS_RESTARTABLE.store(false, Relaxed);
+        shoal_os::gate::remove();
     }
 }
 

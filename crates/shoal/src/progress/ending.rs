@@ -16,6 +16,7 @@ use rustix::io::ioctl_fionread;
 use rustix::process::Signal;
 use shoal_engine::Membership;
 use shoal_os::exit;
+use shoal_os::gate::Lapse;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::pmi1::{Loss, Status, StatusChannel};
@@ -353,6 +354,21 @@ pub fn leave(status: i32) -> ! {
         fail_wrapper();
     }
     exit_now(status)
+}
+
+/// Ends this process alone, whose other threads may be held at the gate. It saves no output, since its files may be another's by now.
+pub(super) fn leave_at_gate(lapse: Lapse) -> ! {
+    if let Some(member) = MEMBER.get() {
+        let why = match lapse {
+            Lapse::Evicted => "the job has gone on without it",
+            Lapse::Overdue => "it has heard no majority of the job for SHOAL_OUTAGE_DEADLINE",
+        };
+        // A thread that is held may have the lock of standard error.
+        let _ =
+            rustix::io::write(io::stderr(), format!("shoal: {} ends, since {why}\n", member.name).as_bytes());
+        take_leave(member.take_pmi(), lapse == Lapse::Evicted);
+    }
+    exit_now(if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { SURVIVOR_STATUS })
 }
 
 fn fail_wrapper() {

@@ -164,11 +164,11 @@ pub const CONFIRM_MEMBERS_TIME: Duration = Duration::from_secs(8);
 /// How long a change to a file waits for the lease. A cut takes that away after 3 seconds, so the error comes within 10.
 pub const LEASE_TIMEOUT: Duration = Duration::from_millis(4500);
 
-/// How long a process can keep the lease after its last word from the others: the 3 seconds until its agent doubts, a tick, and a [`MEMBERSHIP_TERM`].
-pub const LONGEST_LEASE: Duration = Duration::from_millis(3500);
-
-/// For how long after a pause a fault in the resilient loop waits for the membership to be confirmed: long enough for a crowded node to answer.
-pub const CONFIRM_AFTER_PAUSE_TIME: Duration = Duration::from_secs(5);
+// A check of membership does not outlast the wait for lapsed leases.
+const _: () = assert!(
+    shoal_agent::LEASE_TERM.as_millis() + MEMBERSHIP_TERM.as_millis()
+        < shoal_agent::LONGEST_LEASE.as_millis()
+);
 
 /// How long an abort waits for its membership to be confirmed: long enough for a crowded node to answer.
 pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);

@@ -7,15 +7,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
+use shoal_agent::LONGEST_LEASE;
 use shoal_engine::{Error, Membership};
 use shoal_wire::{CommId, Process, Sources};
 
 use super::alarm::timespec;
 use super::ending::{self, Origin};
 use super::limits::{
-    CONFIRM_AFTER_PAUSE_TIME, CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME,
-    CONFIRM_MEMBERS_TIME, DOUBT_TERM, LEASE_TIMEOUT, LONGEST_LEASE, LOOK_INTERVAL, MEMBERSHIP_TERM,
-    RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, CONFIRM_MEMBERS_TIME,
+    DOUBT_TERM, LEASE_TIMEOUT, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
 };
 use super::state::State;
 use super::{EngineGuard, Runtime, take};
@@ -92,13 +92,6 @@ impl State {
         }
     }
 
-    pub(super) fn act_if_excluded(&mut self) {
-        if let Some(work) = self.on_exclusion.as_ref().filter(|_| self.engine.is_excluded()) {
-            work();
-            self.has_acted_on_exclusion = true;
-        }
-    }
-
     pub(super) fn await_standing(&mut self, timeout: Duration) -> Standing {
         self.engine.stop_waiting_for_quorum();
         Standing { membership: self.await_membership(timeout), is_evicted: self.engine.is_evicted() }
@@ -125,26 +118,6 @@ impl State {
 }
 
 impl Runtime {
-    /// Has `work` done once this process knows that it is out of the job, even while the program computes, and again at each fault. It replaces the work
-    /// before, which is first done if it is due. It runs under the engine's lock.
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
-        let mut state = self.lock.enter();
-        state.act_if_excluded();
-        state.on_exclusion = work;
-        State::leave(state);
-    }
-
-    /// Does that work if it is due. What a process first hears after a pause is old, so one that has just woken waits to be sure.
-    pub(crate) fn catch_up_on_exclusion(&self) {
-        let mut state = self.lock.enter();
-        let awake = state.engine.fabric().heartbeat().time_since_long_pause();
-        if let Some(timeout) = awake.and_then(|awake| CONFIRM_AFTER_PAUSE_TIME.checked_sub(awake)) {
-            state.await_membership(timeout);
-        }
-        state.act_if_excluded();
-        State::leave(state);
-    }
-
     /// See [`Comm::await_lease`](crate::raw::Comm::await_lease). Other threads may use the engine meanwhile.
     pub(crate) fn await_lease(&self, comm: CommId, call: &str) -> Result<(), Error> {
         let (mut waited, mut looked_at) = (Duration::ZERO, None);

@@ -10,6 +10,7 @@ pub mod ending;
 mod engine_guard;
 mod fabric;
 mod flood;
+pub mod gate;
 mod home;
 mod housekeeping_timer;
 mod idle_memory;
@@ -253,6 +254,7 @@ impl Runtime {
     /// Does its part for a report, ends the library's threads, and tells the launcher that this process will end in
     /// good order.
     pub fn stop(&self) {
+        self.stop_following_own_lease();
         self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
         let mut state = self.lock.enter();
@@ -366,6 +368,7 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         self.leave_launcher_if_left_out();
+        self.stop_following_own_lease();
         self.stop_service();
     }
 }

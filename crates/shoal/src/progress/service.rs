@@ -112,9 +112,6 @@ impl Service {
         state.engine.set_unattended(self.policy.is_pinned() && state.alarm.absence() >= LONG_ABSENCE);
         let sleep = self.attend(state);
         state.engine.set_unattended(false);
-        if !state.has_acted_on_exclusion {
-            state.act_if_excluded();
-        }
         sleep
     }
 

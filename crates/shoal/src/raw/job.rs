@@ -44,6 +44,7 @@ impl Job {
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
+        crate::progress::gate::follow_keepers_lease().map_err(Error::startup)?;
         init::outlet::note_given_streams();
         init::rank_monitor::watch_startup();
         let settings =
@@ -114,6 +115,10 @@ impl Job {
             runtime.stop();
             std::process::exit(0);
         };
+        if settings.gate {
+            runtime.with(|engine| engine.fabric().heartbeat().have_agent_await_leases());
+            runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
+        }
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));

@@ -3,7 +3,9 @@
 //! A process has it while it is sure to be a member: it has lately heard nodes with half of the job's votes, and they have not
 //! left it out. One that is cut off thus loses it seconds before the others can go on.
 
-use std::thread;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+use std::{io, thread};
 
 use shoal_wire::Process;
 
@@ -28,6 +30,19 @@ impl Comm {
             thread::sleep(time_left);
         }
         left_out
+    }
+
+    pub(crate) fn publish_lease(&self, word: &'static AtomicU64) {
+        self.runtime.publish_lease(word);
+    }
+
+    pub(crate) fn under_lease<T>(&self, patience: Duration, body: impl FnOnce() -> T) -> io::Result<T> {
+        let is_new = self.runtime.follow_own_lease(patience)?;
+        let result = body();
+        if is_new {
+            self.runtime.stop_following_own_lease();
+        }
+        Ok(result)
     }
 
     /// A number that all the job's processes share, and no other job. It is no secret.

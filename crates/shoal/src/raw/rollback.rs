@@ -5,7 +5,6 @@ use std::sync::Mutex;
 use shoal_engine::Backlog;
 
 use super::{Act, Action, Comm, Job, Request, Result};
-use crate::progress::Runtime;
 
 static LAST_WORK: Mutex<Vec<Box<dyn FnOnce() + Send>>> = Mutex::new(Vec::new());
 
@@ -21,11 +20,6 @@ pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
     LAST_WORK.lock().expect("nothing panics under it").push(work);
 }
 
-fn give_up_pass(runtime: &Runtime) {
-    runtime.with(|engine| engine.revoke_all());
-    runtime.catch_up_on_exclusion();
-}
-
 impl Job {
     /// Whether the job has had spares, or may get some.
     pub fn expects_spares(&self) -> bool {
@@ -37,15 +31,6 @@ impl Job {
     /// Revokes every communicator that this process shares with another.
     pub fn revoke_all(&self) {
         self.runtime.with(|engine| engine.revoke_all());
-    }
-
-    /// For a fault in a pass, before the program hears of it.
-    pub fn give_up_pass(&self) {
-        give_up_pass(&self.runtime);
-    }
-
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
-        self.runtime.on_exclusion(work);
     }
 
     /// Like [`detach`](Self::detach), but nothing hears of the request's error.
@@ -96,7 +81,7 @@ impl Comm {
         let runtime = std::sync::Arc::downgrade(&self.runtime);
         *crate::error::reaction() = Some(Box::new(move |failure| {
             if let Some(runtime) = runtime.upgrade().filter(|_| is_fault(failure)) {
-                give_up_pass(&runtime);
+                runtime.with(|engine| engine.revoke_all());
             }
         }));
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_agent::{Actions, Admission, Agent, AgentConfig, Newcomer, Vitals, describe_packet};
+use shoal_agent::{
+    Actions, Admission, Agent, AgentConfig, Grant, LONGEST_LEASE, Newcomer, Vitals, describe_packet,
+};
 use shoal_transport::channel::Reach;
 use shoal_wire::Process;
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
@@ -144,6 +146,7 @@ impl World {
             }
             self.send_control(node, to, bytes);
         }
+        self.check_leases(node, view.is_some());
         if let Some(view) = view {
             self.trace_node(node, format_args!("publishes a view of {} bytes", view.len()));
             self.agencies[node].view = view;
@@ -158,6 +161,31 @@ impl World {
             agency.holder = Holder::Nobody;
         }
         self.wake_agent(node, next_turn);
+    }
+
+    /// Takes what the agent of `node` has just granted and learned. No lease may outlast the wait of the first to know of an eviction.
+    fn check_leases(&mut self, node: usize, has_news: bool) {
+        let (now, agent) = (self.agenda.now(), &self.agencies[node].agent);
+        let mut changed = Vec::new();
+        for (&process, grant) in self.nodes[node].processes.iter().zip(agent.leases()) {
+            if let Grant::Until(end) = grant {
+                self.hosts[process].lease_end = self.hosts[process].lease_end.max(end);
+                changed.extend(self.hosts[process].evicted_at.map(|at| (process, at)));
+            }
+        }
+        if has_news {
+            for (node, local) in agent.evicted() {
+                let process = self.nodes[node].processes[local];
+                changed.push((process, *self.hosts[process].evicted_at.get_or_insert(now)));
+            }
+        }
+        for (process, evicted_at) in changed {
+            let end = self.hosts[process].lease_end;
+            assert!(
+                end <= evicted_at + LONGEST_LEASE,
+                "process {process} was evicted at {evicted_at:?}, and has a lease until {end:?}"
+            );
+        }
     }
 
     pub fn store_report(&mut self, process: Process, report: Vec<u8>) {

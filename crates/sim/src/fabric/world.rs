@@ -89,6 +89,9 @@ pub struct Host {
     pub single_copy: Vec<(Memory, usize)>,
     pub recalls: u64,
     pub has_new_view: bool,
+    /// The latest end of a lease that its agent has granted, and when any agent first knew that it was evicted.
+    pub lease_end: Duration,
+    pub evicted_at: Option<Duration>,
     pub damage: Option<Damage>,
 }
 

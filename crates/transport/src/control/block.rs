@@ -40,6 +40,8 @@ const TAKEOVERS: usize = IS_RUNG + 8;
 const VIEW: usize = 2 * LINE_BYTES;
 /// Until when the job's owner has suspended its timeouts, in milliseconds on the node's clock.
 const SUSPENSION: usize = 3 * LINE_BYTES;
+/// Whether decisions wait for the leases of processes that were left out.
+const AWAITS_LEASES: usize = SUSPENSION + 8;
 /// The futex on which heartbeat threads sleep.
 const NEWS: usize = 4 * LINE_BYTES;
 const PROCESSES: usize = 5 * LINE_BYTES;
@@ -108,6 +110,14 @@ impl Block {
 
     pub fn suspension(&self) -> Duration {
         Duration::from_millis(self.word(SUSPENSION).load(Relaxed)).saturating_sub(self.now())
+    }
+
+    pub fn set_awaits_leases(&self) {
+        self.word(AWAITS_LEASES).store(1, Relaxed);
+    }
+
+    pub fn awaits_leases(&self) -> bool {
+        self.word(AWAITS_LEASES).load(Relaxed) != 0
     }
 
     /// What a process's heartbeat thread [holds](life::hold).

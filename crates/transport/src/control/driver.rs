@@ -81,6 +81,7 @@ impl<'a> Driver<'a> {
             }
         }
         self.agent.set_timeouts(self.control.has_timeouts());
+        self.agent.set_awaits_leases(block.awaits_leases());
         let actions = self.agent.tick(now, &vitals);
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);

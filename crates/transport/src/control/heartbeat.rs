@@ -100,6 +100,11 @@ impl HeartbeatThread {
         self.shared.copy_lease();
     }
 
+    /// From now on the node's agent [awaits leases](shoal_agent::Agent::set_awaits_leases).
+    pub fn have_agent_await_leases(&self) {
+        self.shared.control.files.block.set_awaits_leases();
+    }
+
     /// The job's directory.
     pub fn directory(&self) -> &crate::directory::Directory {
         &self.shared.control.setup.directory
