@@ -95,7 +95,7 @@ pub fn remove() {
     IS_REMOVED.store(true, SeqCst);
 }
 
-/// The gate never holds the calling thread, which must neither be cancelled nor change its mask of signals.
+/// The gate never holds the calling thread, which must neither be cancelled nor have glibc set its whole mask of signals.
 pub fn exempt_this_thread() {
     let signals: u64 = 1 << (SIGCANCEL - 1);
     // SAFETY: the kernel's set of signals is one word.

@@ -3,6 +3,7 @@
 #[path = ""]
 pub mod long {
     mod checkpoints;
+    mod gate;
     mod joining;
     mod mishaps;
     mod resilient_loop;

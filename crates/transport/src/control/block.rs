@@ -1,7 +1,7 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: beat, report, two queues, grant, life | buffers ...
+//! | lease, clock | view, news | for each process: beat, report, two queues, life | grants | buffers ...
 //! ```
 //! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
@@ -50,10 +50,10 @@ const PROCESSES: usize = 5 * LINE_BYTES;
 
 const BEAT: usize = 0;
 const REPORT: usize = 8;
-/// The latest end of the process's own lease in nanoseconds on the node's clock, or [`EVICTED`]. It only grows.
-const GRANT: usize = 32;
-const EVICTED: u64 = u64::MAX;
 const LIFE: usize = LINE_BYTES - life::BYTES;
+
+/// What a process's [grant](Block::grant_word) holds once it is evicted.
+const EVICTED: u64 = u64::MAX;
 
 /// The latest [control messages](super::messages) to a process from the holder, and from it to the holder.
 /// Each adds one to the queue's version.
@@ -74,7 +74,7 @@ pub struct Block {
 
 impl Block {
     pub fn create(locals: usize) -> io::Result<Self> {
-        let block = Self { arena: Arena::create(locals, PROCESSES + locals * LINE_BYTES)?, locals };
+        let block = Self { arena: Arena::create(locals, line(locals) + locals * size_of::<u64>())?, locals };
         // Beats and turns fall on multiples of the node's clock. If they do so by the wall clock too, all nodes of a job
         // are disturbed at the same instant, and a job that steps pays once for all of them.
         let phase_ns = read_clock(ClockId::Realtime).as_nanos() % HEARTBEAT_PERIOD.as_nanos();
@@ -154,12 +154,12 @@ impl Block {
             Grant::Until(end) => end.as_nanos() as u64,
             Grant::Evicted => EVICTED,
         };
-        self.word(line(local) + GRANT).fetch_max(word, SeqCst);
+        self.grant_word(local).fetch_max(word, SeqCst);
     }
 
     /// A process's own lease, as its [gate] takes it. It lasts at least while timeouts are suspended, since nobody is evicted then.
     pub fn granted(&self, local: usize) -> u64 {
-        match self.word(line(local) + GRANT).load(SeqCst) {
+        match self.grant_word(local).load(SeqCst) {
             EVICTED => gate::EVICTED,
             end_ns => {
                 let suspended_until = Duration::from_millis(self.word(SUSPENSION).load(Relaxed));
@@ -321,6 +321,11 @@ impl Block {
     fn spread_news(&self, sleepers: i32, bits: NonZeroU32) {
         self.news_futex().fetch_add(1, SeqCst);
         let _ = futex::wake_bitset(self.news_futex(), Flags::empty(), sleepers as u32, bits);
+    }
+
+    /// The latest end of a process's own lease, in nanoseconds on the node's clock. It only grows.
+    fn grant_word(&self, local: usize) -> &AtomicU64 {
+        self.word(line(self.locals) + local * size_of::<u64>())
     }
 
     fn news_futex(&self) -> &AtomicU32 {
