@@ -8,11 +8,10 @@
  *   pause            it stops until its replacement has reached step 35
  *   pause_and_close  the same, and it asks for error codes and closes its stream at the first
  *   revoke_pause_and_close  the same, and that error is from before the pause
- *   pause_and_flush  it stops likewise, and then computes for a while and flushes, with no call of MPI
- *   pause_and_flush_at_exit  the same, but after the while it buffers a line in a new stream
- *   pause_and_flush_at_once  the same without the while, which is a known issue
- *   pause_and_recreate  it stops likewise, computes for 5 s after it has lost its files, and creates the series anew
- *   pause_and_commit  it stops likewise, and commits once it has lost its files
+ *   pause_and_flush  it stops likewise, and flushes as soon as it wakes
+ *   pause_and_flush_at_exit  it stops likewise, and buffers a line in a new stream
+ *   pause_and_recreate  it stops likewise, and creates the series anew
+ *   pause_and_commit  it stops likewise, and commits
  *
  * Any pause asks for error codes if `_and_close` follows.
  */
@@ -56,11 +55,6 @@ static void lose_buffer(FILE *file) {
     dup2(kept, fileno(file));
 }
 
-static void await_loss_of(FILE *file) {
-    for (int left_ms = 20000; left_ms > 0 && write(fileno(file), "", 0) == 0; left_ms -= 10)
-        usleep(10000);
-}
-
 static void fall_asleep(const char *fate, FILE *file) {
     if (strstr(fate, "revoke"))
         MPIX_Comm_revoke(MPI_COMM_WORLD);
@@ -68,17 +62,12 @@ static void fall_asleep(const char *fate, FILE *file) {
     fprintf(note, "%d\n", getpid());
     fclose(note);
     raise(SIGSTOP);
-    if (strstr(fate, "flush")) {
-        if (!strstr(fate, "at_once"))
-            await_loss_of(file);
+    if (strstr(fate, "flush"))
         require((strstr(fate, "at_exit") ? fputs("stale\n", fopen("series", "a")) : fflush(file)) != EOF);
-    } else if (strstr(fate, "recreate")) {
-        await_loss_of(file), sleep(5), fopen("series", "w");
-    } else if (strstr(fate, "commit")) {
-        int class;
-        await_loss_of(file), MPI_Error_class(MPIX_Checkpoint_commit(), &class);
-        fputs(class == MPIX_ERR_PROC_FAILED ? "the commit has returned a fault\n" : "", stderr);
-    }
+    else if (strstr(fate, "recreate"))
+        fopen("series", "w");
+    else if (strstr(fate, "commit"))
+        fputs("the sleeper commits\n", stderr), MPIX_Checkpoint_commit();
 }
 
 static void see_sleeper_out(void) {

@@ -39,7 +39,7 @@ static OPEN_UNTIL_NS: AtomicU64 = AtomicU64::new(ENDLESS);
 static IS_REMOVED: AtomicBool = AtomicBool::new(false);
 static GLIBCS_HANDLER: OnceLock<Handler> = OnceLock::new();
 
-type Handler = unsafe extern "C-unwind" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
 
 /// Why the gate has been closed for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,8 +136,8 @@ fn take_signal() {
     }
 }
 
-/// A cancellation unwinds through this.
-unsafe extern "C-unwind" fn on_signal(signal: c_int, about: *mut libc::siginfo_t, context: *mut c_void) {
+/// A cancellation unwinds through this frame, so it must have nothing to drop and nothing that can panic.
+unsafe extern "C" fn on_signal(signal: c_int, about: *mut libc::siginfo_t, context: *mut c_void) {
     hold();
     if let Some(glibcs) = GLIBCS_HANDLER.get() {
         // SAFETY: the arguments are the kernel's. glibc ignores a signal that is from a timer.
@@ -145,7 +145,8 @@ unsafe extern "C-unwind" fn on_signal(signal: c_int, about: *mut libc::siginfo_t
     }
 }
 
-fn hold() {
+#[inline(never)]
+extern "C" fn hold() {
     while now() >= Duration::from_nanos(OPEN_UNTIL_NS.load(SeqCst)) && !IS_REMOVED.load(SeqCst) {
         sleep(GATE_POLL);
     }

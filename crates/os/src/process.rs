@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{fs, io, ptr};
+use std::{fs, io};
 
 use crate::limits::{EXTENDED_WRITER_TIMEOUT, LIBRARY_THREADS};
 

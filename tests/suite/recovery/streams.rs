@@ -78,7 +78,7 @@ fn a_rank_that_wakes_to_an_older_error_writes_no_buffer() {
 }
 
 #[test]
-fn a_rank_that_was_left_out_loses_its_files_while_it_computes() {
+fn a_rank_that_was_left_out_flushes_nothing_as_it_wakes() {
     recovers_with_whole_series(&in_c(), "pause_and_flush");
 }
 
@@ -185,7 +185,7 @@ fn locking_memory_is_no_read() {
 }
 
 #[test]
-fn a_rank_that_was_left_out_loses_a_file_that_it_has_opened_since() {
+fn a_rank_that_was_left_out_opens_no_file() {
     recovers_with_whole_series(&in_c(), "pause_and_flush_at_exit");
 }
 
@@ -313,23 +313,28 @@ fn a_recovery_closes_a_unit_on_the_null_device() {
 #[test]
 fn a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_recreate");
-    assert!(run.stderr.contains("rank 0: MPIX_Run_resilient: the pass failed"), "{run}");
+    assert!(run.stderr.contains("rank 0 on node node0 ends, since the job has gone on without it"), "{run}");
 }
 
 #[test]
-fn a_rank_that_was_left_out_and_has_asked_for_codes_loses_its_files_while_it_computes() {
+fn a_rank_that_was_left_out_and_has_asked_for_codes_creates_no_file_anew() {
+    recovers_with_whole_series(&in_c(), "pause_and_recreate_and_close");
+}
+
+#[test]
+fn a_rank_that_was_left_out_and_has_asked_for_codes_flushes_nothing_as_it_wakes() {
     recovers_with_whole_series(&in_c(), "pause_and_flush_and_close");
 }
 
 #[test]
-fn a_rank_that_was_left_out_and_has_asked_for_codes_loses_a_file_that_it_has_opened_since() {
+fn a_rank_that_was_left_out_and_has_asked_for_codes_opens_no_file() {
     recovers_with_whole_series(&in_c(), "pause_and_flush_at_exit_and_close");
 }
 
 #[test]
-fn the_commit_of_a_rank_that_was_left_out_returns_that_fault() {
+fn a_rank_that_was_left_out_does_not_get_to_its_commit() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_commit_and_close");
-    assert!(run.stderr.contains("the commit has returned a fault"), "{run}");
+    assert!(!run.stderr.contains("the sleeper commits"), "{run}");
 }
 
 #[test]
