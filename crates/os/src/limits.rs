@@ -214,3 +214,10 @@ pub const GATE_STACK_BYTES: usize = 256 << 10;
 
 /// A short slice lets the gate's thread in ahead of one that computes.
 pub const GATE_TIME_SLICE: Duration = Duration::from_micros(300);
+
+/// Room for the names that a program changes between two commits, some 15,000. Beyond that, a commit syncs the whole machine.
+pub const CHANGED_NAMES_BYTES: usize = 1 << 20;
+
+/// A commit searches memory for C++'s streams in pieces that fit a core's cache. It leaves out a sanitiser's vast reservations.
+pub const SEARCH_PIECE_BYTES: usize = 256 << 10;
+pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;

@@ -2,12 +2,15 @@
 
 #[path = ""]
 pub mod long {
+    mod buffers;
     mod checkpoints;
     mod gate;
     mod joining;
     mod mishaps;
+    mod moved_arrays;
     mod resilient_loop;
     mod rollback;
+    mod saving;
     mod spare_identity;
     pub mod spares;
     mod streams;

@@ -212,7 +212,7 @@ pub fn checkpoint_commit() -> Result {
             .regions()
             .and_then(|regions| {
                 check_at_rest(checkpoints)?;
-                Ok(checkpoints.commit_regions(regions)?)
+                Ok(checkpoints.commit_regions(&regions)?)
             })
             .map_err(|error| {
                 if error.failure().is_some() {
@@ -242,9 +242,17 @@ fn check_at_rest(checkpoints: &Checkpoints) -> Result {
     baseline.bookmarks.note_commit(checkpoints.latest_number() + 1).map_err(|cause| Error::new(ERR_IO, cause))
 }
 
-/// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
 pub fn checkpoint_wait() -> Result {
-    in_pass(|checkpoints, _| match checkpoints.wait() {
+    wait_by(Checkpoints::wait)
+}
+
+pub fn checkpoint_sync() -> Result {
+    wait_by(Checkpoints::sync)
+}
+
+/// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
+fn wait_by(wait: fn(&mut Checkpoints<'static>) -> shoal_checkpoint::Result) -> Result {
+    in_pass(|checkpoints, _| match wait(checkpoints) {
         Err(error @ shoal_checkpoint::Error::Final(ErrorKind::Io, _)) => {
             Err(Error::from(error).never_fatal())
         }
