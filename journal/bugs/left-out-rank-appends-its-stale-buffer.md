@@ -21,6 +21,6 @@ For 5 s after a pause of 6 s or more, a fault in a pass is returned only once th
 
 **Its tests.** `a_rank_that_wakes_to_an_older_error_writes_no_buffer` and `a_rank_that_was_left_out_loses_its_files_while_it_computes`, whose jobs were seen to fail without it, and `a_rank_in_rust_that_was_left_out_writes_no_buffer_and_the_world_outlives_the_loop`.
 
-**Still open.** [A rank that writes before it can know](../../tests/known/woken_rank_flushes_before_it_knows). A pause may fall just before the program's own `write`, and no code of the library's then runs in between.
+**What was left.** A rank that writes before it can know. A pause may fall just before the program's own `write`, and no code of the library's then runs in between.
 A rank that is still cut off cannot tell that from an outage, after which it needs its files.
-Only something outside the process could stop that write. Its launcher is frozen or cut off with it when the fault is the node's, and POSIX lets no process take an open descriptor from another. So no fix is possible for a node's fault.
+Only something outside the process could stop that write. Its launcher is frozen or cut off with it when the fault is the node's, and POSIX lets no process take an open descriptor from another. So no fix seemed possible for a node's fault. That was mistaken: a kernel timer can do it, and [the gate](../gate.md) has replaced all of the above.

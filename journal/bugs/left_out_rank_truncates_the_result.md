@@ -12,7 +12,7 @@ Found by a model that wrote none of the code, testing files in the resilient loo
 
 **Cost.** None.
 
-## Still open
+## What was left, until [the gate](../gate.md)
 
-[A program that has asked for error codes](../../tests/known/left_out_rank_with_codes_truncates_the_result) is promised its error, so it cannot be ended.
+A program that had asked for error codes was promised its error, so it could not be ended.
 A filter on its system calls could never be lifted, so it could write no report of its own after the loop. A limit of 0 open files stops neither `rename` nor `unlink`, and would also cut off the library. Neither was built.

@@ -1,0 +1,1 @@
+# The gate: no lease, no instruction
