@@ -21,7 +21,7 @@ use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::descriptor::{Checked, above_standard};
-use crate::limits::{GATE_POLL, GATE_STACK_BYTES, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS};
+use crate::limits::{GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS};
 use crate::process::{request_time_slice, spawn_library_thread};
 
 /// The longest time between two looks at the lease. The looks fall on multiples of it by the wall clock, as heartbeats do.
@@ -86,7 +86,8 @@ pub fn install(
             sleep(until_next_period().min((left / 2).max(GATE_POLL)));
         }
     })?;
-    let _ = until_ready.recv();
+    // A caller in a plug-in's constructor has the loader's lock, which the new thread needs.
+    let _ = until_ready.recv_timeout(GATE_START_TIME);
     Ok(())
 }
 

@@ -118,7 +118,7 @@ impl Protected {
             }
         } else {
             checkpoints.restore_region(&name, element.map(|element| format!("{element:?}")), &region)?;
-            let windows = rma::rollback::note_restore(&region)?;
+            let windows = rma::restores::note_restore(&region)?;
             checkpoints.window_use.restored |= windows;
             if windows != 0 && checkpoints.has_sent() {
                 checkpoints.window_use.restored_after_sending |= windows;
