@@ -79,6 +79,7 @@ pub struct Keeper<'job> {
 impl<'job> Keeper<'job> {
     pub fn new(comm: Communicator<'job>, hooks: Hooks, is_late: bool) -> Result<Self> {
         withhold_launchers_files();
+        comm.lend_lease();
         Ok(Self {
             is_new: comm.is_replacement(),
             comm,

@@ -4,6 +4,7 @@
 pub mod long {
     mod buffers;
     mod checkpoints;
+    mod gate;
     mod joining;
     mod mishaps;
     mod moved_arrays;

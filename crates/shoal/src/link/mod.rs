@@ -203,6 +203,7 @@ pub(crate) fn finish() {
             await_kill()
         }
         IS_RESTARTABLE.store(false, Relaxed);
+        shoal_os::gate::remove();
     }
 }
 

@@ -21,10 +21,6 @@ pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
 }
 
 impl Job {
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
-        self.runtime.on_exclusion(work);
-    }
-
     /// Like [`detach`](Self::detach), but nothing hears of the request's error.
     pub fn discard(&self, request: Request) {
         if let Some(request) = request.0 {
