@@ -1,5 +1,5 @@
 /* Saves step 1, or says that it has resumed there. Then it ends as ENDING says.
- * With LAUNCHER, it sends SIGTERM to that process, and stops when the signal comes back. */
+ * With LAUNCHER, it sends SIGTERM to that process or else itself, and stops when the signal comes back. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -23,7 +23,7 @@ static int run_pass(void *step) {
     if (getenv("LAUNCHER")) {
         signal(SIGTERM, note_request);
         MPI_Barrier(MPI_COMM_WORLD);
-        kill(atoi(getenv("LAUNCHER")), SIGTERM);
+        kill(atoi(getenv("LAUNCHER")) ? atoi(getenv("LAUNCHER")) : getpid(), SIGTERM);
         while (!is_asked_to_end)
             usleep(1000);
     }

@@ -328,6 +328,18 @@ static void returned_fault(void) {
     }
 }
 
+/* Rank 0 has asked for codes, and waits for a rank that is lost. */
+static void told_of_a_loss(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (has_restarted())
+        return;
+    MPI_Barrier(WORLD);
+    if (rank == 1)
+        usleep(300000), lose_own_rank();
+    if (MPI_Barrier(WORLD) != MPI_SUCCESS && rank == 0)
+        puts("the call has returned"), fflush(stdout);
+}
+
 /* As by `killall -9`. */
 static void all_killed(void) {
     while (next_step())
@@ -585,7 +597,7 @@ int main(int argc, char **argv) {
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
-        CASE(seed_of_each_pass), CASE(calls_on_a_thread), CASE(returned_fault), CASE(all_killed), CASE(crash),
+        CASE(seed_of_each_pass), CASE(calls_on_a_thread), CASE(returned_fault), CASE(told_of_a_loss), CASE(all_killed), CASE(crash),
         CASE(seasonal_array), CASE(late_array_of_a_spare),
         CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
         CASE(value_of_the_victim), CASE(placed_records), CASE(woken_rank), CASE(tracers), CASE(closed_output),

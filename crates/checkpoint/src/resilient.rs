@@ -18,7 +18,7 @@ static HAS_RUN: AtomicBool = AtomicBool::new(false);
 /// Calls `pass`, and returns once that has succeeded on every rank. After a fault the whole program starts again on all ranks,
 /// with spares in place of those that were lost, and `pass` finds the last checkpoint.
 ///
-/// A call that meets a fault returns its error, but the process is ended within a second whatever it does next.
+/// A call that meets a fault returns its error, but the process is ended within half a second whatever it does next.
 /// Any other error of `pass` ends the job. It returns an error only if the loop cannot be entered, as for a second time.
 ///
 /// `world` is the job's. Unless the process has [entered its keeper](crate::enter_keeper), that must be unused.

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
@@ -221,16 +221,21 @@ impl Post {
         }
     }
 
+    /// Attends to the model for as long as something `holds` of it, within `time`.
+    pub fn wait_while(&mut self, time: Duration, holds: impl Fn(&Model) -> bool) {
+        let deadline = Instant::now() + time;
+        while self.model.as_ref().is_some_and(&holds) && Instant::now() < deadline {
+            self.step(Some(deadline));
+        }
+    }
+
     /// For a job that has failed. The model first saves its output.
     pub fn stop_model(&mut self) {
-        let deadline = Instant::now() + SAVING_TIME;
         if let Some(model) = self.model.as_ref().filter(|it| !it.is_ending()) {
             model.signal(Signal::TERM);
             model.signal(Signal::CONT);
         }
-        while self.model.as_ref().is_some_and(|it| it.ending.is_none()) && Instant::now() < deadline {
-            self.step(Some(deadline));
-        }
+        self.wait_while(SAVING_TIME, |model| model.ending.is_none());
         self.kill_model();
     }
 

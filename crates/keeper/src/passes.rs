@@ -15,8 +15,8 @@ use std::time::Instant;
 use std::{env, fs};
 
 use serde::{Deserialize, Serialize};
-use shoal::Communicator;
 use shoal::link::page::{Welcome, Word, word};
+use shoal::{Communicator, link};
 
 use crate::birth::Births;
 use crate::input::Input;
@@ -175,6 +175,9 @@ impl<'job> Keeper<'job> {
             } else if raised & WAS_KILLED != 0 && loss.is_none() && restarts().is_none() {
                 self.end_if_all_are_killed()?;
             }
+            if link::ring_alarm(raised & HAS_MET_FAULT != 0 || loss.is_some()) {
+                self.post.wait_while(link::GRACE, |it| it.trouble().is_none() && it.phase != Phase::Leaving);
+            }
             self.post.kill_model();
             self.post.signals.renew_request();
             self.orphans.iter().for_each(Orphans::kill);
@@ -184,10 +187,7 @@ impl<'job> Keeper<'job> {
 
     /// Whoever kills the model on every rank, as by `killall -9`, means the job. The signals do not all come at once.
     fn end_if_all_are_killed(&mut self) -> shoal::Result<()> {
-        let deadline = Instant::now() + KILLING_TIME;
-        while self.post.model.as_ref().is_some_and(|it| it.ending.is_none()) && Instant::now() < deadline {
-            self.post.step(Some(deadline));
-        }
+        self.post.wait_while(KILLING_TIME, |model| model.ending.is_none());
         let is_spared =
             self.post.model.as_ref().and_then(Model::trouble).is_none_or(|it| it.kind != Kind::Kill);
         let voter = Voter { comm: &self.comm, hooks: self.hooks };

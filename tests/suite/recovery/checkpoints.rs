@@ -142,7 +142,8 @@ fn a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint() {
     let run = site.run("VICTIMS=2 OTHER_DISK=1 STOP=6", "plain");
     assert_failed(&run, "has the files of only 3 of 4 ranks");
     assert!(run.stdout.contains("failed 6"), "{run}");
-    site.assert_resumes("plain", "4");
+    // As the job ends, that node's partner writes its image.
+    site.assert_resumes("plain", "6");
 }
 
 #[test]
@@ -150,8 +151,8 @@ fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
     let site = Site::new();
     let run = site.run("VICTIMS=1 OTHER_DISK=1 STOP=6", "plain");
     assert!(run.stdout.contains("failed 6"), "{run}");
-    site.shell("! ls -d saved/*/3-*");
-    site.assert_resumes("plain", "4");
+    site.shell("for each in saved/*/3-*; do [ -e $each/confirmed ] || exit; done");
+    site.assert_resumes("plain", "6");
 }
 
 #[test]
@@ -485,7 +486,7 @@ fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
     );
     let by_timeout = format!("! {shoal} run -n 2 --timeout 15s -- sh -c 'trap : TERM; LAUNCHER=$$ $0; true'");
     let to_tasks = format!(
-        "{} salloc --quiet -n 2 {shoal} srun sh -c 'kill $PPID; LAUNCHER=$$ exec $0'",
+        "{} salloc --quiet -n 2 {shoal} srun sh -c 'kill $PPID; LAUNCHER=self exec $0'",
         cluster.display()
     );
     for launch in [by_timeout, to_tasks] {

@@ -113,6 +113,13 @@ fn nothing_counts_that_a_pass_does_once_a_call_has_returned_a_fault() {
 }
 
 #[test]
+fn a_pass_that_has_asked_for_codes_hears_of_a_loss_before_it_is_ended() {
+    let run = Site::new().run("VICTIMS=0", "told_of_a_loss");
+    assert_recovered(&run);
+    assert!(run.stdout.contains("the call has returned"), "{run}");
+}
+
+#[test]
 fn a_crash_takes_no_spare() {
     for signal in [9, 11] {
         assert_recovered(&Site::new().run(&format!("SIGNAL={signal}"), "crash"));

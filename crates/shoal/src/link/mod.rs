@@ -21,7 +21,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_os::descriptor::{Checked, await_input};
 
-pub use self::doom::{doom, stop_if_doomed};
+pub(crate) use self::doom::listen_for_faults;
+pub use self::doom::{GRACE, doom, ring_alarm, stop_if_doomed};
 use self::page::{Welcome, Word};
 pub use self::record::Record;
 use crate::init::descriptors::{receive_with_files, send_with_files};
@@ -148,6 +149,7 @@ pub fn is_fault(failure: &Failure) -> bool {
 pub fn enter_loop() {
     IS_RESTARTABLE.store(is_kept(), Relaxed);
     tell(&Request::EnterLoop);
+    crate::progress::ending::listen_if_codes_are_wanted();
 }
 
 /// Says that a new checkpoint is confirmed, so that this pass has not been futile.

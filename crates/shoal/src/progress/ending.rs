@@ -257,6 +257,18 @@ pub fn abort_status(code: i32) -> i32 {
 pub fn set_errors_fatal(are_fatal: bool) {
     ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
     exit::hide_crash(!are_fatal);
+    listen_if_codes_are_wanted();
+}
+
+/// A restartable model that has asked for error codes is to get one at a fault, before its keeper ends it.
+pub(crate) fn listen_if_codes_are_wanted() {
+    if link::is_restartable() && !are_errors_fatal() {
+        link::listen_for_faults(|| {
+            if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
+                runtime.with(|engine| engine.revoke_all());
+            }
+        });
+    }
 }
 
 /// False once the program has asked for error codes, on any object.

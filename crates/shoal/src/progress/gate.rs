@@ -1,8 +1,8 @@
 //! Which lease a process's [gate] follows: its keeper's, or else its own.
 
 use std::io;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use shoal_agent::LEASE_TERM;

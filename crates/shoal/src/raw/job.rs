@@ -164,7 +164,7 @@ impl Job {
 
     /// Whether this process began as a spare, or its keeper has started the model before.
     pub fn is_replacement(&self) -> bool {
-        self.is_replacement || link::pass() > 0
+        self.is_replacement || link::pass() > 0 || link::has_spare_keeper()
     }
 
     /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.
