@@ -29,7 +29,7 @@ impl<F: Fabric> Comm<F> {
     pub(crate) fn keeps_channel(&self, worker: &Worker<F>, peer: Rank, failure: Failure) -> bool {
         self.peer_table.id == CommId::JOB
             && (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. }))
-            && !worker.is_finalizing
+            && !worker.health.is_finalizing
             && !self.outgoing.is_attended(&worker.requests, peer)
             && self.incoming.programs_receives().next().is_none()
     }

@@ -47,20 +47,20 @@ impl<F: Fabric> Comm<F> {
         if is_news {
             self.error_state.comm_error =
                 Some(CommError { revoked: comm_error.revoked, ..known.unwrap_or(comm_error) });
-            worker.has_new_comm_error = true;
+            worker.health.has_new_comm_error = true;
             if comm_error.failure.cause == Cause::Departed && comm_error.failure.fits(self.peer_table.size())
             {
                 let departed_member = self.peer_table.group.process(comm_error.failure.culprit);
-                if !worker.departed_members.contains(&departed_member) {
-                    worker.departed_members.push(departed_member);
+                if !worker.health.departed_members.contains(&departed_member) {
+                    worker.health.departed_members.push(departed_member);
                 }
             }
-            worker.outages.closed_comms += u64::from(comm_error.failure.cause.breaks_link());
+            worker.health.outages.closed_comms += u64::from(comm_error.failure.cause.breaks_link());
             self.enforce(worker, comm_error.failure);
             if comm_error.revoked && !self.error_state.is_quiet && self.peer_table.size() > 1 {
                 let broadcast =
                     self.error_broadcast(worker, self.error_state.comm_error.unwrap_or(comm_error));
-                worker.revocations.keep(broadcast, self.peer_table.group.clone(), worker.fabric.now());
+                worker.health.revocations.keep(broadcast, self.peer_table.group.clone(), worker.fabric.now());
             }
         }
         is_news
@@ -117,15 +117,15 @@ impl<F: Fabric> Comm<F> {
 
     fn post(&self, worker: &mut Worker<F>, broadcast: ErrorBroadcast) {
         let is_same = |known: &ErrorBroadcast| known.subject() == broadcast.subject();
-        if let Some(place) = worker.unreported_errors.iter().position(is_same) {
+        if let Some(place) = worker.health.unreported_errors.iter().position(is_same) {
             // Somebody has asked for this error, so it must not wait until thousands before it have been
             // reported.
             if place >= REPORTED_ERRORS {
-                worker.unreported_errors[..=place].rotate_right(1);
+                worker.health.unreported_errors[..=place].rotate_right(1);
             }
-        } else if self.peer_table.size() > 1 && !worker.view.errors.iter().any(is_same) {
-            worker.unreported_errors.push(broadcast);
-            worker.has_new_comm_error = true;
+        } else if self.peer_table.size() > 1 && !worker.health.view.errors.iter().any(is_same) {
+            worker.health.unreported_errors.push(broadcast);
+            worker.health.has_new_comm_error = true;
         }
     }
 
@@ -148,7 +148,7 @@ impl<F: Fabric> Comm<F> {
     fn believed(&self, worker: &Worker<F>, failure: Failure) -> Failure {
         let [culprit, witness] = [failure.culprit, failure.witness]
             .map(|rank| worker.sorted_index(self.peer_table.group.process(rank)));
-        let View { distrusted, silent, .. } = &worker.view;
+        let View { distrusted, silent, .. } = &worker.health.view;
         let is_heard = !distrusted.contains(culprit) && !silent.contains(culprit);
         if matches!(failure.cause, Cause::Silent { .. }) && is_heard && distrusted.contains(witness) {
             return self.peer_table.blame(failure.witness, Cause::Silent { whole_node: true });
@@ -229,7 +229,7 @@ impl<F: Fabric> Comm<F> {
         if self.peer_table.broken(peer).is_none() && !self.keeps_channel(worker, peer, failure) {
             self.note_break(worker, peer, failure);
             self.peer_table.break_channel(peer, failure);
-            worker.anybody_spent = true;
+            worker.health.anybody_spent = true;
             worker.requests.wake_all();
             self.incoming.fail_sender(worker, &self.peer_table, peer, failure);
             self.outgoing.fail(worker, &self.peer_table, failure, |to| to == peer);

@@ -46,7 +46,7 @@ impl<F: Fabric> Comm<F> {
 
     /// The only receives that matter to a process that is finalizing are freed ones, which keep their own errors.
     fn has_receive_from(&self, worker: &Worker<F>, source: Option<Rank>) -> bool {
-        !worker.is_finalizing && self.incoming.waits().any(|wait| wait.0 == source)
+        !worker.health.is_finalizing && self.incoming.waits().any(|wait| wait.0 == source)
     }
 
     /// The receives from any rank are about to fail, which they do before any channel is broken.
@@ -61,7 +61,7 @@ impl<F: Fabric> Comm<F> {
     #[cold]
     pub(crate) fn note_deaf_wildcard(&self, worker: &mut Worker<F>) {
         for peer in self.peer_table.cut_off_peers() {
-            if !worker.failed.contains_key(&self.peer_table.group.process(peer))
+            if !worker.health.failed.contains_key(&self.peer_table.group.process(peer))
                 && let Some(failure) = self.peer_table.broken(peer)
             {
                 self.note_given_up(worker, Some(peer), failure);

@@ -277,8 +277,11 @@ impl<F: Fabric> Comm<F> {
 
     /// The prognosis, if the peer is a [departed member](Worker::departed_members).
     pub fn betrayal(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
-        let mut departed_members =
-            worker.departed_members.iter().filter_map(|&process| self.peer_table.group.rank_of(process));
+        let mut departed_members = worker
+            .health
+            .departed_members
+            .iter()
+            .filter_map(|&process| self.peer_table.group.rank_of(process));
         // Finding the request is slow, so it comes last.
         departed_members.clone().find(|&rank| self.has_sent_all(rank))?;
         self.prognosis(worker, request).filter(|failure| departed_members.any(|rank| rank == failure.culprit))

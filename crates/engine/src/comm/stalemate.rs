@@ -21,7 +21,7 @@ impl<F: Fabric> Comm<F> {
     /// What a member that has left tells `asker`, if it is at rest.
     pub(crate) fn report_rest(&self, worker: &Worker<F>, asker: Rank) -> Option<Answer> {
         // A task may send when it is woken, or when the program says so.
-        let may_send = self.tasks > 0 && !(worker.is_finalizing && worker.requests.woken.is_empty());
+        let may_send = self.tasks > 0 && !(worker.health.is_finalizing && worker.requests.woken.is_empty());
         let frame_counts = self.peer_table.channel(asker).unwrap_or_default().frame_counts();
         (self.peer_table.id != CommId::JOB && self.is_at_rest() && !may_send)
             .then_some(Answer::AtRest(frame_counts))
@@ -30,7 +30,7 @@ impl<F: Fabric> Comm<F> {
     pub(crate) fn hear_of_rest(&mut self, worker: &mut Worker<F>, from: Rank, theirs: FrameCounts) {
         let is_first = self.watch.rests.insert(from, theirs.mirrored()).is_none();
         self.watch.departures += usize::from(is_first && !self.peer_table.has_sent_all(from));
-        worker.anybody_spent = true;
+        worker.health.anybody_spent = true;
         worker.requests.wake_all();
     }
 

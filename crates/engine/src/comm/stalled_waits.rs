@@ -109,7 +109,7 @@ impl<F: Fabric> Comm<F> {
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
             peers.extend(self.hopes_in_turn(worker));
         }
-        if worker.is_finalizing {
+        if worker.health.is_finalizing {
             self.note_frames();
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
@@ -129,7 +129,11 @@ impl<F: Fabric> Comm<F> {
     /// The job's communicator is never left. Once a process finalizes, all that it receives there is
     /// unwanted.
     pub fn has_left(&self, worker: &Worker<F>) -> bool {
-        if self.peer_table.id == CommId::JOB { worker.is_finalizing } else { self.state != CommState::InUse }
+        if self.peer_table.id == CommId::JOB {
+            worker.health.is_finalizing
+        } else {
+            self.state != CommState::InUse
+        }
     }
 
     /// Why a member that has left has no part in the call of this origin. It may have taken part, and failed.
@@ -184,7 +188,7 @@ impl<F: Fabric> Comm<F> {
 
     /// Fails the stalled waits that need a silent member. Only a wait for messages gives up the channel to it.
     fn blame_the_silent(&mut self, worker: &mut Worker<F>, peers: &[Rank], any_source: bool) {
-        if worker.view.silent.is_empty() {
+        if worker.health.view.silent.is_empty() {
             return;
         }
         let needs_everybody = self.watch.call.is_some() || self.creates_from_group > 0 && !peers.is_empty();
@@ -196,7 +200,7 @@ impl<F: Fabric> Comm<F> {
             }
         }
         for &peer in peers {
-            if worker.view.silent.contains(worker.sorted_index(self.peer_table.group.process(peer))) {
+            if worker.health.view.silent.contains(worker.sorted_index(self.peer_table.group.process(peer))) {
                 self.lose_link(worker, peer, Cause::LinkDown);
             }
         }
@@ -209,7 +213,7 @@ impl<F: Fabric> Comm<F> {
         if probes.last_at.replace(now).is_none_or(|last_at| now > last_at + PROBE_GAP) {
             probes.frequent_since = now;
         }
-        if worker.view.silent.is_empty() {
+        if worker.health.view.silent.is_empty() {
             return probes.in_silence_since = None;
         }
         let is_waiting = now >= *probes.in_silence_since.get_or_insert(now) + SILENCE
@@ -222,7 +226,7 @@ impl<F: Fabric> Comm<F> {
     /// The first other member that is silent, and has not been given up yet.
     fn next_silent_member(&self, worker: &Worker<F>) -> Option<Rank> {
         let (group, layout) = (&self.peer_table.group, worker.everybody.layout());
-        let silent = group.sorted_indices(&worker.everybody).intersection(&worker.view.silent);
+        let silent = group.sorted_indices(&worker.everybody).intersection(&worker.health.view.silent);
         let mut ranks =
             silent.below(layout.size()).filter_map(|index| group.rank_of(layout.rank_at_sorted(index)));
         ranks.find(|&rank| rank != self.peer_table.rank && self.peer_table.broken(rank).is_none())
@@ -243,7 +247,7 @@ impl<F: Fabric> Comm<F> {
     /// If `peer` is silent, that is a better explanation than `cause`.
     pub fn blame_unreachable(&self, worker: &Worker<F>, peer: Rank, cause: Cause) -> Failure {
         let (layout, group) = (self.peer_table.layout(), &self.peer_table.group);
-        let is_silent = |rank| worker.view.silent.contains(worker.sorted_index(group.process(rank)));
+        let is_silent = |rank| worker.health.view.silent.contains(worker.sorted_index(group.process(rank)));
         let whole_node = layout.ranks_on(layout.node_of(peer)).all(is_silent);
         self.peer_table.blame(peer, if is_silent(peer) { Cause::Silent { whole_node } } else { cause })
     }
@@ -400,7 +404,7 @@ impl<F: Fabric> Comm<F> {
             } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
                 answers.push((asker, Answer::Departed));
             } else if has_left {
-                if worker.is_finalizing && self.tasks == 0 && !self.outgoing.has_any_for(rank) {
+                if worker.health.is_finalizing && self.tasks == 0 && !self.outgoing.has_any_for(rank) {
                     answers.push((asker, Answer::OnlyListening));
                 }
                 answers.extend(self.report_rest(worker, rank).map(|answer| (asker, answer)));
@@ -420,7 +424,7 @@ impl<F: Fabric> Comm<F> {
             }
             Answer::Waiting(is_waiting) => self.peer_table.channel_mut(from).is_waiting = is_waiting,
             // All that a process still waits for once it has finalized is a report's figures, which are yet to be sent.
-            Answer::Departed if self.peer_table.id == CommId::JOB && worker.is_finalizing => {}
+            Answer::Departed if self.peer_table.id == CommId::JOB && worker.health.is_finalizing => {}
             Answer::Departed => self.see_off(worker, from),
             Answer::OnlyListening => self.expect_no_more(worker, from),
             Answer::Question(Some((departed_member, calls))) if departed_member < self.peer_table.size() => {
@@ -434,7 +438,7 @@ impl<F: Fabric> Comm<F> {
             Answer::Doomed(number, finding) => self.spread_doom(worker, number, finding),
             Answer::CreateQuery(_) | Answer::Forecast(..) => {
                 if !self.peer_table.is_revoked && self.peer_table.broken(from).is_none() {
-                    worker.create_queries.push((self.peer_table.id, from, answer));
+                    worker.health.create_queries.push((self.peer_table.id, from, answer));
                     worker.requests.wake_all();
                 }
             }
@@ -458,7 +462,7 @@ impl<F: Fabric> Comm<F> {
     fn expect_no_more(&mut self, worker: &mut Worker<F>, peer: Rank) {
         let was_known = std::mem::replace(&mut self.peer_table.channel_mut(peer).only_listens, true);
         self.watch.departures += usize::from(!was_known);
-        worker.anybody_spent = true;
+        worker.health.anybody_spent = true;
         worker.requests.wake_all();
     }
 
@@ -473,7 +477,7 @@ impl<F: Fabric> Comm<F> {
             if !self.peer_table.is_spent(peer) {
                 continue;
             }
-            if !worker.is_finalizing && self.outgoing.is_attended(&worker.requests, peer) {
+            if !worker.health.is_finalizing && self.outgoing.is_attended(&worker.requests, peer) {
                 self.outgoing.drop_copies(worker, peer);
             } else {
                 self.outgoing.fail(

@@ -171,7 +171,7 @@ impl<F: Fabric> Engine<F> {
         engine.found(CommId::ALONE, alone, &[]);
         engine.world = world.map(|group| engine.found(CommId::WORLD, group, &[]));
         if engine.world.is_none() {
-            engine.worker.report.phase = Phase::Done;
+            engine.worker.health.report.phase = Phase::Done;
             engine.worker.publish_report();
         }
         engine
@@ -285,7 +285,7 @@ impl<F: Fabric> Engine<F> {
     /// Makes a standard send in no time and with no request, if the message can leave eagerly. Most short ones can.
     #[inline(always)]
     pub fn try_send(&mut self, comm: CommId, to: Rank, tag: Tag, data: &Buffer<F::Region>) -> bool {
-        self.worker.message_deadlines.has_sent = true;
+        self.worker.health.message_deadlines.has_sent = true;
         self.comms.get_mut(&comm).expect("the group exists").try_send(&mut self.worker, to, tag, data)
     }
 
@@ -409,7 +409,7 @@ impl<F: Fabric> Engine<F> {
             self.look_for_crossed_collective(requests.clone(), false);
         }
         if self.worker.keeps_message_deadlines() {
-            if self.worker.anybody_spent
+            if self.worker.health.anybody_spent
                 && let Some((comm, request, failure)) = self.first_if_all(requests.clone(), Comm::prognosis)
                 && !self.worker.fabric.has_other_callers()
             {
@@ -422,7 +422,7 @@ impl<F: Fabric> Engine<F> {
     /// Like [`insist`](Self::insist), for a request that nobody can cancel, and a caller that has no time limit.
     #[inline]
     pub fn block_on(&mut self, request: Request) {
-        if self.worker.anybody_spent {
+        if self.worker.health.anybody_spent {
             self.give_up_if_hopeless([request]);
         }
         self.insist([request]);
@@ -435,7 +435,7 @@ impl<F: Fabric> Engine<F> {
         if self.create_queries.may_be_crossed {
             self.look_for_crossed_collective(requests.clone(), true);
         }
-        if self.worker.anybody_spent {
+        if self.worker.health.anybody_spent {
             for request in requests.clone() {
                 if self.first_if_all([request], Comm::prognosis).is_some() {
                     if self.worker.fabric.has_other_callers() {

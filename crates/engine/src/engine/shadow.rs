@@ -21,7 +21,7 @@ impl<F: Fabric> Engine<F> {
 
     pub(crate) fn attach(&mut self, shadow: CommId, parent: CommId) {
         // Frames that came early may have closed the shadow communicator already.
-        self.worker.has_new_comm_error |=
+        self.worker.health.has_new_comm_error |=
             [shadow, parent].iter().any(|id| self.comms[id].error_state.comm_error.is_some());
         self.with_comm(shadow, |comm, _| (comm.parent, comm.error_state.is_quiet) = (Some(parent), true));
         // Whatever closes one group's communicator reaches the others by way of the intercommunicator.
@@ -33,13 +33,13 @@ impl<F: Fabric> Engine<F> {
 
     /// Has a revocation of `parent` revoke `comm` too. Unlike a shadow, it shares no other error.
     pub fn revoke_with(&mut self, comm: CommId, parent: CommId) {
-        self.worker.has_new_comm_error |= self.comms[&parent].peer_table.is_revoked;
+        self.worker.health.has_new_comm_error |= self.comms[&parent].peer_table.is_revoked;
         self.with_comm(comm, |comm, _| comm.revoked_with = Some(parent));
     }
 
     #[inline(always)]
     pub(crate) fn share_new_comm_errors(&mut self) {
-        if self.worker.has_new_comm_error {
+        if self.worker.health.has_new_comm_error {
             self.share_comm_errors();
         }
     }
@@ -60,7 +60,7 @@ impl<F: Fabric> Engine<F> {
         for (id, comm_error) in revoked {
             self.comms.get_mut(&id).expect("it was just listed").raise(&mut self.worker, comm_error);
         }
-        self.worker.has_new_comm_error = false;
+        self.worker.health.has_new_comm_error = false;
         self.worker.publish_report();
     }
 

@@ -15,17 +15,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use shoal_agent::control::{ErrorBroadcast, Report, SortedIndex, View, encode};
+use shoal_agent::control::SortedIndex;
 use shoal_plan::{Lane, Node, Rank};
 use shoal_wire::{At, CommId, Event, Fabric, Header, Process, RangeSet};
 
 pub(crate) use self::buffer_guard::{BufferGuards, Excerpt};
 pub(crate) use self::health::{
-    Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Joined, Manner, Outages,
-    Retraction, Subject,
+    Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Health, Joined, Manner,
+    Outages, Retraction, Subject,
 };
-use self::health::{DeadlockProbes, MessageDeadlines, Revocations};
 use self::in_place::InPlace;
 pub(crate) use self::in_place::Lifetime;
 use self::large_lanes::LargeLanes;
@@ -35,7 +33,7 @@ pub(crate) use self::pool::footprint;
 use self::single_copy::SingleCopy;
 pub(crate) use self::single_copy::{Reading, SingleCopyReader};
 pub use self::upcall::{Operator, Upcall, UserFunction};
-use crate::base::limits::{ABSENCE, LONGEST_GAP, REPORTED_ERRORS};
+use crate::base::limits::{ABSENCE, LONGEST_GAP};
 use crate::base::{Group, JobConfig, Request, Requests};
 use crate::pacing::Pacing;
 
@@ -64,52 +62,21 @@ pub(crate) struct Worker<F: Fabric> {
     /// The processes of this node, if they follow each other.
     node_run: Option<Range<Process>>,
     pub requests: Requests,
+    /// Not for `p2p` or `coll`, which return a failure and leave the rest to their caller.
+    pub health: Health,
     pub single_copy: SingleCopy<F::Region>,
     pub large_lanes: LargeLanes,
     /// The upcalls that wait for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Region>>>,
     pub async_events: VecDeque<AsyncEvent>,
-    /// The create queries and forecasts that have arrived in this pass, each with its communicator and sender.
-    pub create_queries: Vec<(CommId, Rank, Answer)>,
     /// Events for the profiler. `None` unless it is on.
     pub observations: Option<VecDeque<Observation>>,
-    pub failed: FxHashMap<Process, Fate>,
-    /// The agent's latest view.
-    pub view: View,
-    pub report: Report,
-    /// The report as the agent last got it.
-    published: Report,
-    /// The errors that this process has found, and that the view does not show yet.
-    pub unreported_errors: Vec<ErrorBroadcast>,
-    pub revocations: Revocations,
-    pub message_deadlines: MessageDeadlines,
-    pub deadlock_probes: DeadlockProbes,
-    /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
-    /// for.
-    pub was_away: bool,
-    /// Whether the job began with timeouts. Without them it admits nobody, but a suspension does not change that.
-    pub admits_newcomers: bool,
-    /// How many processes are known to have been left out, and the fabric's time when the latest became known.
-    pub evictions: usize,
-    pub evicted_at: Duration,
-    /// Whether any member of any communicator is known to have nothing more to say. Until then no wait is hopeless.
-    pub anybody_spent: bool,
-    /// The processes whose leaving has closed a communicator, and that have been in no new one since.
-    pub departed_members: Vec<Process>,
-    /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
-    pub summoned: RangeSet,
-    /// How many of this process's shrinks and rebuilds have succeeded.
-    pub recoveries: u64,
-    pub outages: Outages,
-    /// Whether a communicator has been closed or revoked, and its shadows or its parent have yet to hear.
-    pub has_new_comm_error: bool,
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_unexpected_message: bool,
     /// The messages that this process has sent to others and not cancelled.
     pub messages_sent: i64,
     /// Those from others that its receives have matched.
     pub messages_received: i64,
-    pub is_finalizing: bool,
     /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
     pub is_guarding: bool,
     /// The collective that has just started, if its guards have been deferred.
@@ -149,7 +116,7 @@ impl<F: Fabric> Worker<F> {
         let (layout, node) = (everybody.layout(), everybody.layout().node_of(config.me));
         let run = layout.rank_at(node, 0)..layout.rank_at(node, layout.locals(node) - 1) + 1;
         Self {
-            admits_newcomers: config.timeouts,
+            health: Health::new(config.timeouts),
             node_run: (run.len() == layout.locals(node)).then_some(run),
             nothing: fabric.allocate(0),
             read_at: fabric.now(),
@@ -161,29 +128,10 @@ impl<F: Fabric> Worker<F> {
             large_lanes: LargeLanes::default(),
             upcalls: VecDeque::new(),
             async_events: VecDeque::new(),
-            create_queries: Vec::new(),
             observations: None,
-            failed: FxHashMap::default(),
-            view: View::default(),
-            report: Report::default(),
-            published: Report::default(),
-            unreported_errors: Vec::new(),
-            revocations: Revocations::default(),
-            message_deadlines: MessageDeadlines::default(),
-            deadlock_probes: DeadlockProbes::default(),
-            was_away: false,
-            evictions: 0,
-            evicted_at: Duration::ZERO,
-            anybody_spent: false,
-            departed_members: Vec::new(),
-            summoned: RangeSet::EMPTY,
-            recoveries: 0,
-            outages: Outages::default(),
-            has_new_comm_error: false,
             has_unexpected_message: false,
             messages_sent: 0,
             messages_received: 0,
-            is_finalizing: false,
             is_guarding: false,
             unguarded: None,
             pacing: Pacing::default(),
@@ -207,7 +155,7 @@ impl<F: Fabric> Worker<F> {
         let now = self.fabric.now();
         let gap = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
         self.clock += gap.min(LONGEST_GAP);
-        self.was_away |= gap >= ABSENCE;
+        self.health.was_away |= gap >= ABSENCE;
     }
 
     /// Whether `limit` has run out since `start`.
@@ -246,22 +194,6 @@ impl<F: Fabric> Worker<F> {
     pub fn processes(&self, sorted_indices: &RangeSet) -> Vec<Process> {
         let layout = self.everybody.layout();
         sorted_indices.below(layout.size()).map(|sorted_index| layout.rank_at_sorted(sorted_index)).collect()
-    }
-
-    /// Hands the agent the report, if that has changed.
-    pub fn publish_report(&mut self) {
-        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
-        self.report.recovered = self.report.recovered.without(&self.view.failure_log.recovered);
-        if self.report != self.published {
-            self.published.clone_from(&self.report);
-            self.fabric.publish_report(&encode(&self.report));
-        }
-    }
-
-    /// Publishes the report, and has the view say when the agent has read it.
-    pub fn request_receipt(&mut self) {
-        self.report.receipt = self.report.receipt.wrapping_add(1);
-        self.publish_report();
     }
 
     /// Sends a frame to another process, with checksums if it crosses the network. The payload is summed

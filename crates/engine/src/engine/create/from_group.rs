@@ -169,6 +169,7 @@ impl<F: Fabric> Engine<F> {
     /// The failures that members of a communicator are telling each other of.
     fn announced(&self, id: CommId) -> impl Iterator<Item = Failure> {
         self.worker
+            .health
             .view
             .errors
             .iter()

@@ -213,15 +213,21 @@ impl<F: Fabric> Engine<F> {
                 origins,
             );
         }
-        self.worker.departed_members.retain(|&process| group.rank_of(process).is_none());
+        self.worker.health.departed_members.retain(|&process| group.rank_of(process).is_none());
         let mut comm = Comm::new(&mut self.worker, PeerTable::new(id, group, rank));
         comm.origins = origins.to_vec();
-        for (process, fate) in self.worker.failed.clone() {
+        for (process, fate) in self.worker.health.failed.clone() {
             comm.lose(&mut self.worker, process, fate);
         }
         self.excluded.inspect(|&cause| comm.refuse_everything(&mut self.worker, cause));
-        for error_broadcast in
-            self.worker.view.errors.clone().iter().filter(|error_broadcast| error_broadcast.comm.id == id)
+        for error_broadcast in self
+            .worker
+            .health
+            .view
+            .errors
+            .clone()
+            .iter()
+            .filter(|error_broadcast| error_broadcast.comm.id == id)
         {
             comm.take_error_broadcast(&mut self.worker, error_broadcast);
         }
@@ -248,7 +254,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn retire(&mut self, id: CommId) {
-        if self.worker.is_finalizing && self.unreceived.is_none() {
+        if self.worker.health.is_finalizing && self.unreceived.is_none() {
             self.unreceived = self.unreceived_in(id);
         }
         if self.comms.get_mut(&id).is_some_and(|comm| comm.try_retire()) {

@@ -188,7 +188,7 @@ impl<F: Fabric> Engine<F> {
     /// Acts on the queries and forecasts that have arrived.
     #[cold]
     pub(crate) fn heed_create_queries(&mut self) {
-        for (id, from, answer) in std::mem::take(&mut self.worker.create_queries) {
+        for (id, from, answer) in std::mem::take(&mut self.worker.health.create_queries) {
             if let Answer::CreateQuery(query) = answer
                 && let Some(retraction) = query.question.retraction
             {
@@ -334,10 +334,11 @@ impl<F: Fabric> Engine<F> {
 
     /// A member of `group`, other than this process, that has not been heard of for too long.
     pub(crate) fn first_silent(&self, group: &Group) -> Option<Process> {
-        if self.worker.view.silent.is_empty() {
+        if self.worker.health.view.silent.is_empty() {
             return None;
         }
-        let silent = group.sorted_indices(&self.worker.everybody).intersection(&self.worker.view.silent);
+        let silent =
+            group.sorted_indices(&self.worker.everybody).intersection(&self.worker.health.view.silent);
         self.worker.processes(&silent).into_iter().find(|&process| process != self.config().me)
     }
 }

@@ -17,7 +17,7 @@ use crate::base::limits::HEARTBEAT_WAIT;
 use crate::base::{Error, Finding, Outcome, Request};
 use crate::coll::Invocation;
 use crate::comm::CommState;
-use crate::worker::{AsyncEvent, Worker};
+use crate::worker::{AsyncEvent, Health, Worker};
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every communicator, and completes once every live process has, and has seen its freed requests
@@ -31,7 +31,7 @@ impl<F: Fabric> Engine<F> {
             comm.state = comm.state.max(CommState::Left);
         }
         self.abandon_all_agreements();
-        self.worker.is_finalizing = true;
+        self.worker.health.is_finalizing = true;
         self.worker.read_clock();
         self.finalizing_since = self.worker.clock;
         let request = self.worker.requests.open(CommId::JOB, false);
@@ -69,16 +69,16 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn report_if_done(&mut self) {
         if self.finalizing.is_some()
             && !self.is_draining
-            && !self.spares.is_welcoming_any_but(&self.worker.view.silent)
+            && !self.spares.is_welcoming_any_but(&self.worker.health.view.silent)
         {
-            self.worker.report.phase = Phase::Done;
+            self.worker.health.report.phase = Phase::Done;
         }
     }
 
     /// Says that the last barrier has succeeded, for the sake of those whose part of it is slow or lost.
     pub(crate) fn finish(&mut self) {
         if let Some(request) = self.finalizing.take() {
-            self.worker.report.phase = Phase::Finished;
+            self.worker.health.report.phase = Phase::Finished;
             self.worker.request_receipt();
             self.end_finalizing(request);
         }
@@ -94,15 +94,15 @@ impl<F: Fabric> Engine<F> {
 
     /// The error for this process if it is out, or else for the first that the job has lost.
     fn lost_process(&self) -> Option<Error> {
-        let worker @ Worker { view, everybody, config, .. } = &self.worker;
+        let worker @ Worker { health: Health { view, .. }, everybody, config, .. } = &self.worker;
         let (culprit, cause) = match self.excluded {
             Some(cause) => (config.me, cause),
-            None if worker.report.phase == Phase::Finished => return None,
+            None if worker.health.report.phase == Phase::Finished => return None,
             None => {
                 let (failure_log, failed) = (&view.failure_log, view.failure_log.failed());
                 // The agents take a spare for idle until it has joined.
                 let unjoined =
-                    worker.summoned.without(&failure_log.recruited).without(&failure_log.recovered);
+                    worker.health.summoned.without(&failure_log.recruited).without(&failure_log.recovered);
                 let sorted_index =
                     view.lost.union(&unjoined.intersection(&failed.union(&view.silent))).first()?;
                 let culprit = everybody.layout().rank_at_sorted(sorted_index);
@@ -129,7 +129,7 @@ impl<F: Fabric> Engine<F> {
     /// The first error of a request that nobody could collect, or else for a peer that was given up (`comm/given_up.rs`).
     fn lost_message(&self) -> Option<Error> {
         let worker = &self.worker;
-        let recovered = worker.view.failure_log.recovered.union(&worker.report.recovered);
+        let recovered = worker.health.view.failure_log.recovered.union(&worker.health.report.recovered);
         let is_recovered = |process| recovered.contains(worker.sorted_index(process));
         let losses = &worker.requests.losses;
         losses.first(is_recovered).cloned().or_else(|| {
@@ -152,7 +152,8 @@ impl<F: Fabric> Engine<F> {
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
     /// program has recovered from, and idle spares.
     pub fn excused(&self) -> Vec<Process> {
-        let worker @ Worker { view, everybody, config, report, summoned, .. } = &self.worker;
+        let worker @ Worker { health: Health { view, report, summoned, .. }, everybody, config, .. } =
+            &self.worker;
         let (layout, failure_log) = (everybody.layout(), &view.failure_log);
         let recovered = failure_log.recovered.union(&report.recovered).intersection(&failure_log.failed());
         let taken = failure_log.recruited.union(summoned);
@@ -169,7 +170,7 @@ impl<F: Fabric> Engine<F> {
 
     /// A number that grows whenever a process fails, or the program recovers from a loss.
     pub fn count_recoveries(&self) -> usize {
-        let Worker { view, report, .. } = &self.worker;
+        let Worker { health: Health { view, report, .. }, .. } = &self.worker;
         view.failure_log.eviction_state.evicted.len()
             + view.failure_log.dead.len()
             + view.failure_log.withdrawn.len()
@@ -178,7 +179,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(super) fn end_if_job_is_over(&mut self) {
-        let (view, is_out) = (&self.worker.view, self.excluded.is_some());
+        let (view, is_out) = (&self.worker.health.view, self.excluded.is_some());
         if self.world.is_none() && (view.may_dismiss_spares || is_out) {
             self.worker.async_events.push_back(AsyncEvent::Dismissed);
         }
@@ -186,7 +187,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(super) fn end_finalizing_if_due(&mut self) {
-        let Worker { view, clock, config, .. } = &self.worker;
+        let Worker { health: Health { view, .. }, clock, config, .. } = &self.worker;
         let may_be_stale = || {
             *clock < self.finalizing_since + HEARTBEAT_WAIT
                 && !view.lost.is_empty()
@@ -206,7 +207,7 @@ impl<F: Fabric> Engine<F> {
     pub fn abort(&mut self, code: i32, is_in_doubt: bool) {
         if self.excluded.is_none() {
             let author = self.worker.sorted_index(self.worker.config.me);
-            self.worker.report.abort = Some(Abort { is_in_doubt, author, code });
+            self.worker.health.report.abort = Some(Abort { is_in_doubt, author, code });
             self.worker.request_receipt();
         }
     }

@@ -157,11 +157,11 @@ impl<F: Fabric> Engine<F> {
             || self.is_busy()
             || self.is_asked()
             || self.doubts().next().is_some()
-            || self.worker.deadlock_probes.is_any_open()
+            || self.worker.health.deadlock_probes.is_any_open()
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
-            || self.worker.report.waits != Default::default()
-            || self.worker.report.stall.is_some()
+            || self.worker.health.report.waits != Default::default()
+            || self.worker.health.report.stall.is_some()
             || self.comms.values().any(|comm| comm.needs_beats());
         is_watching.then(|| self.beat_at.saturating_sub(self.worker.clock))
     }

@@ -174,7 +174,7 @@ impl<F: Fabric> Engine<F> {
             let Agreements { futility, excluded, .. } = &mut comm.agreements;
             if !purpose.makes_comm() {
                 futility.note_agreement(decision.flags);
-            } else if !futility.admit_recovery(decision, excluded.len(), worker.outages, worker.clock) {
+            } else if !futility.admit_recovery(decision, excluded.len(), worker.health.outages, worker.clock) {
                 let failure = comm.error_state.comm_error.map(|comm_error| comm_error.failure);
                 let link = failure.filter(|it| it.cause.breaks_link()).map_or(String::new(), |failure| {
                     let [a, b] = [failure.culprit, failure.witness]
@@ -197,10 +197,11 @@ impl<F: Fabric> Engine<F> {
         // A round that leaves somebody out is not futile, and may need its time for the silent and for spares.
         let has_lost_nobody = || {
             let members = comm.peer_table.group.sorted_indices(&worker.everybody).without(excluded);
-            !futility.has_lost_more(comm.failed.len()) && members.intersection(&worker.view.silent).is_empty()
+            !futility.has_lost_more(comm.failed.len())
+                && members.intersection(&worker.health.view.silent).is_empty()
         };
         *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_comm())
-            && futility.is_too_soon(worker.outages, worker.clock)
+            && futility.is_too_soon(worker.health.outages, worker.clock)
             && has_lost_nobody();
         if !*is_put_off {
             self.report_entry(id);
@@ -215,7 +216,7 @@ impl<F: Fabric> Engine<F> {
         let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let group = &comm.peer_table.group;
         let own_flags = if purpose.makes_comm() {
-            comm.agreements.futility.flags(worker.outages, worker.clock) | skipped_agree
+            comm.agreements.futility.flags(worker.health.outages, worker.clock) | skipped_agree
         } else {
             own_flags
         };
@@ -245,12 +246,12 @@ impl<F: Fabric> Engine<F> {
             shares,
             starts_generation,
         };
-        self.worker.report.entries.push(entry);
+        self.worker.health.report.entries.push(entry);
     }
 
     pub(super) fn take_decisions(&mut self) {
-        for (key, decision) in self.worker.view.decisions.clone() {
-            if self.worker.report.entries.iter().any(|entry| entry.key == key) {
+        for (key, decision) in self.worker.health.view.decisions.clone() {
+            if self.worker.health.report.entries.iter().any(|entry| entry.key == key) {
                 self.carry_out(key, &decision);
             }
         }
@@ -272,13 +273,15 @@ impl<F: Fabric> Engine<F> {
             let absent = self.comms[&id].agreements.excluded.union(&decision.departed);
             self.start_generation(&members.without(&absent));
         }
-        self.worker.report.entries.retain(|entry| entry.key != key);
+        self.worker.health.report.entries.retain(|entry| entry.key != key);
         let Call { request, purpose, made_at, .. } = self.with_comm(id, |comm, worker| {
             // Members that have left live on, but the program must be able to acknowledge them as it does the
             // failed.
             let group = &comm.peer_table.group;
-            let departed =
-                worker.processes(&decision.departed).into_iter().filter(|it| !worker.failed.contains_key(it));
+            let departed = worker
+                .processes(&decision.departed)
+                .into_iter()
+                .filter(|it| !worker.health.failed.contains_key(it));
             comm.failed.extend(departed.filter_map(|process| group.rank_of(process)));
             let agreements = &mut comm.agreements;
             agreements.awaited = None;
@@ -380,11 +383,11 @@ impl<F: Fabric> Engine<F> {
         for comm in self.comms.values_mut() {
             comm.note_recovery(&mut self.worker);
         }
-        self.worker.recoveries += 1;
+        self.worker.health.recoveries += 1;
     }
 
     pub(super) fn refuse_agreements(&mut self, id: CommId, cause: Cause) {
-        self.worker.report.entries.retain(|entry| entry.key.comm.id != id);
+        self.worker.health.report.entries.retain(|entry| entry.key.comm.id != id);
         self.fail_queued_calls(id, |engine, purpose| engine.own_fault(id, cause, purpose.name()));
         self.admit_latecomers(id);
     }

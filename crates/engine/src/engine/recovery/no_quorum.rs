@@ -65,8 +65,8 @@ pub(super) fn no_quorum(purpose: Purpose) -> Error {
 impl<F: Fabric> Engine<F> {
     /// Fails the calls that have waited for long enough in agreements that have no quorum.
     pub(crate) fn end_calls_without_quorum(&mut self) {
-        for key in self.worker.view.without_quorum.clone() {
-            if let Some(entry) = self.worker.report.entries.iter().find(|entry| entry.key == key) {
+        for key in self.worker.health.view.without_quorum.clone() {
+            if let Some(entry) = self.worker.health.report.entries.iter().find(|entry| entry.key == key) {
                 let share = share_of(entry, self.worker.sorted_index(self.worker.config.me));
                 self.end_calls_if_overdue(key.comm.id, share);
             }
@@ -116,7 +116,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn report_unclaimed(&mut self, id: CommId, is_unclaimed: bool) {
-        if let Some(entry) = self.worker.report.entries.iter_mut().find(|entry| entry.key.comm.id == id) {
+        if let Some(entry) =
+            self.worker.health.report.entries.iter_mut().find(|entry| entry.key.comm.id == id)
+        {
             entry.is_unclaimed = is_unclaimed;
             self.worker.publish_report();
         }
@@ -248,7 +250,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn take_back_shares(&mut self, key: AgreementKey) {
-        if let Some(entry) = self.worker.report.entries.iter_mut().find(|entry| entry.key == key) {
+        if let Some(entry) = self.worker.health.report.entries.iter_mut().find(|entry| entry.key == key) {
             entry.shares = SPOILT_SHARES;
             self.worker.publish_report();
         }
@@ -256,7 +258,7 @@ impl<F: Fabric> Engine<F> {
 
     pub(super) fn hear_witness(&mut self, key: AgreementKey, decision: &Decision) {
         let is_spoilt = |entry: &Entry| entry.key == key && entry.shares == SPOILT_SHARES;
-        if decision.shares == 0 && self.worker.report.entries.iter().any(is_spoilt) {
+        if decision.shares == 0 && self.worker.health.report.entries.iter().any(is_spoilt) {
             self.worker.async_events.push_back(AsyncEvent::Warning(format!(
                 "process {} leaves the job: it has called an agree again just as all had given that up",
                 self.worker.config.me
@@ -295,7 +297,7 @@ impl<F: Fabric> Engine<F> {
     /// For a process that is ending. If it is still without a quorum, it leaves the job, and so cannot end the
     /// job of a majority that has gone on.
     pub fn stop_waiting_for_quorum(&mut self) {
-        let view = &self.worker.view;
+        let view = &self.worker.health.view;
         let is_stuck = |comm| view.is_in_doubt || view.without_quorum.iter().any(|key| key.comm.id == comm);
         if self.unclaimed.iter().any(|it| !self.is_complete(it.request) && is_stuck(it.comm)) {
             self.withdraw();
@@ -317,7 +319,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn withdraw(&mut self) {
-        self.worker.report.has_withdrawn = true;
+        self.worker.health.report.has_withdrawn = true;
         self.exclude(Cause::NoMajority);
         self.worker.publish_report();
     }

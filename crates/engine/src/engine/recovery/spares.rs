@@ -18,7 +18,7 @@ use crate::base::{Group, Outcome, Request};
 use crate::comm::PendingCreate;
 use crate::engine::Engine;
 use crate::engine::stalls::in_turns;
-use crate::worker::{AsyncEvent, Worker};
+use crate::worker::{AsyncEvent, Health, Worker};
 
 #[derive(Default)]
 pub(crate) struct Spares {
@@ -53,7 +53,7 @@ impl<F: Fabric> Engine<F> {
     pub fn is_idle_spare(&self, process: Process) -> bool {
         let worker = &self.worker;
         process >= worker.config.nodes.len() - worker.config.spares
-            && !worker.view.failure_log.recruited.contains(worker.sorted_index(process))
+            && !worker.health.view.failure_log.recruited.contains(worker.sorted_index(process))
     }
 
     /// Whether this process is in a communicator whose standbys have yet to join.
@@ -65,7 +65,7 @@ impl<F: Fabric> Engine<F> {
     /// leaves a job that may still be running.
     pub(crate) fn warn_of_lost_spares(&mut self, old: &View) {
         let worker = &mut self.worker;
-        let (config, view) = (&worker.config, &worker.view);
+        let (config, view) = (&worker.config, &worker.health.view);
         if config.spares == 0 || view.failure_log.is_finished {
             return;
         }
@@ -82,7 +82,7 @@ impl<F: Fabric> Engine<F> {
         let lost =
             |view: &View| view.silent.union(&view.failure_log.failed()).union(&worker.vacant(view).into());
         let (lost_before, lost) = (lost(old), lost(view));
-        if lost == lost_before || view.is_in_doubt || old.is_in_doubt || worker.is_finalizing {
+        if lost == lost_before || view.is_in_doubt || old.is_in_doubt || worker.health.is_finalizing {
             return;
         }
         let spares: RangeSet = config.spare_processes().map(|spare| worker.sorted_index(spare)).collect();
@@ -110,7 +110,7 @@ impl<F: Fabric> Engine<F> {
         if spares.is_empty() {
             return;
         }
-        self.worker.summoned.add(spares);
+        self.worker.health.summoned.add(spares);
         let (peer_table, mut runs) = (&self.comms[&id].peer_table, Vec::<(u32, u32)>::new());
         for process in peer_table.group.processes().map(|process| process as u32) {
             match runs.last_mut() {
@@ -147,10 +147,10 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn end_rebuilds(&mut self) {
         let (worker, is_excluded) = (&mut self.worker, self.excluded.is_some());
         self.spares.rebuilds.retain(|rebuild| {
-            let failure_log = &worker.view.failure_log;
+            let failure_log = &worker.health.view.failure_log;
             let awaited = rebuild.spares.without(&failure_log.recruited).without(&failure_log.failed());
             let is_overdue = worker.clock >= rebuild.deadline;
-            let is_over = worker.view.silent.covers(&awaited) || is_overdue || is_excluded;
+            let is_over = worker.health.view.silent.covers(&awaited) || is_overdue || is_excluded;
             if is_over {
                 worker.requests.complete(rebuild.request, Ok(Outcome::Created(rebuild.comm)));
             }
@@ -159,7 +159,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn add_welcomes(&mut self, stall_queries: &mut Vec<StallQuery>) {
-        let failure_log = &self.worker.view.failure_log;
+        let failure_log = &self.worker.health.view.failure_log;
         self.spares.welcomes.retain_mut(|welcome| {
             welcome.about = welcome.about.without(&failure_log.recruited).without(&failure_log.failed());
             !welcome.about.is_empty()
@@ -184,7 +184,7 @@ impl<F: Fabric> Engine<F> {
         }
         let group = Arc::new(Group::new(processes, &config.nodes));
         self.spares.parts.clear();
-        (self.worker.report.phase, self.worker.report.is_recruited) = (Phase::Working, true);
+        (self.worker.health.report.phase, self.worker.health.report.is_recruited) = (Phase::Working, true);
         // The survivors may all fail before the other spares have heard from them.
         let spares = group.processes().filter(|&it| it != self.worker.config.me && self.is_idle_spare(it));
         let spares = spares.map(|process| self.worker.sorted_index(process)).collect();
@@ -199,9 +199,9 @@ impl<F: Fabric> Engine<F> {
     /// How many more nodes may join and bring spares for `comm`. None can if it has lost a rank of another program,
     /// or if the job has no timeouts and so holds no votes.
     pub fn vacancies(&self, comm: CommId) -> usize {
-        let (Worker { config, view, .. }, comm) = (&self.worker, &self.comms[&comm]);
+        let (Worker { health: Health { view, .. }, config, .. }, comm) = (&self.worker, &self.comms[&comm]);
         let mut lost = comm.failed.iter().map(|&rank| comm.peer_table.group.process(rank));
-        if !self.worker.admits_newcomers
+        if !self.worker.health.admits_newcomers
             || lost.any(|process| config.other_programs.iter().any(|run| run.contains(&process)))
         {
             return 0;

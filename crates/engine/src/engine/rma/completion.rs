@@ -25,7 +25,7 @@ impl Completion {
 
     pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>, id: CommId) -> Ending {
         while let Some(&part) = self.parts.last() {
-            if engine.worker.anybody_spent
+            if engine.worker.health.anybody_spent
                 && !engine.is_complete(part)
                 && let Some(failure) = engine.comms[&id].prognosis(&engine.worker, part)
             {

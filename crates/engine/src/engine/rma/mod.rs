@@ -39,7 +39,7 @@ impl<F: Fabric> Engine<F> {
                 is_withdrawn: false,
             }));
         });
-        if !self.worker.view.silent.is_empty() {
+        if !self.worker.health.view.silent.is_empty() {
             self.review_windows();
         }
     }

@@ -103,19 +103,19 @@ pub(crate) fn in_turns<T>(items: &[T], most: usize, now: Duration) -> impl Itera
 impl<F: Fabric> Engine<F> {
     pub(crate) fn is_asked(&self) -> bool {
         let me = self.worker.sorted_index(self.worker.config.me);
-        self.worker.view.stall_queries.iter().any(|query| query.about.contains(me))
+        self.worker.health.view.stall_queries.iter().any(|query| query.about.contains(me))
     }
 
     /// Goes through the stall queries about this process. Any of them may have a new answer since the last
     /// time.
     pub(super) fn answer_stall_queries(&mut self) {
         let me = self.worker.sorted_index(self.worker.config.me);
-        let mut stall_queries = self.worker.view.stall_queries.clone();
+        let mut stall_queries = self.worker.health.view.stall_queries.clone();
         stall_queries.retain(|query| query.about.contains(me));
         stall_queries.extend(self.overflow.standing().cloned());
         let asked_about: FxHashSet<_> = stall_queries.iter().map(|query| query.comm.id).collect();
         self.answers.given.retain(|(id, ..)| asked_about.contains(id));
-        self.worker.report.excuses.clear();
+        self.worker.health.report.excuses.clear();
         self.answers.replies.clear();
         let told = std::mem::take(&mut self.answers.invalid_creates);
         for query in stall_queries {
@@ -181,6 +181,7 @@ impl<F: Fabric> Engine<F> {
             Topic::Agreement { number } => {
                 let excuse = comm.agreements.excuse(number, comm.state != CommState::InUse);
                 worker
+                    .health
                     .report
                     .excuses
                     .extend(excuse.map(|it| (AgreementKey { comm: query.comm, number }, it)));
@@ -257,7 +258,7 @@ impl<F: Fabric> Engine<F> {
             Topic::Agreement { number } if !expecting => {
                 let decided = tombstone.map(|it| it.agreements).filter(|&(count, _)| number < count);
                 let excuse = decided.map_or(Excuse::Departed, |(_, digest)| Excuse::Decided(digest));
-                self.worker.report.excuses.push((AgreementKey { comm, number }, excuse));
+                self.worker.health.report.excuses.push((AgreementKey { comm, number }, excuse));
             }
             Topic::Welcome(ref list) => self.take_welcome(comm.id, list),
             _ => {}
@@ -273,9 +274,9 @@ impl<F: Fabric> Engine<F> {
         match (self.comms.get(&id).map(|comm| comm.peer_table.group.rank_of(from)), answer) {
             (_, Answer::Query(name)) => {
                 self.worker.read_clock();
-                self.worker.deadlock_probes.hear_query(from, name, self.worker.clock);
+                self.worker.health.deadlock_probes.hear_query(from, name, self.worker.clock);
             }
-            (_, Answer::Stuck(name)) => self.worker.deadlock_probes.hear_confirmation(from, name),
+            (_, Answer::Stuck(name)) => self.worker.health.deadlock_probes.hear_confirmation(from, name),
             (Some(Some(rank)), Answer::Rejected(roll_call)) => {
                 self.roll_calls.hear_of_invalid_create(roll_call, rank);
                 self.worker.requests.wake_all();

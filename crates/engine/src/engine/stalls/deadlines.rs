@@ -43,7 +43,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Fails the first of `requests` that waits for a departed member. Returns whether there was one.
     fn give_up_on_departed_member(&mut self, mut requests: impl Iterator<Item = Request>) -> bool {
-        if !self.worker.departed_members.is_empty()
+        if !self.worker.health.departed_members.is_empty()
             && let Some((comm, request, failure)) =
                 requests.find_map(|request| self.first_if_all([request], Comm::betrayal))
         {
@@ -117,7 +117,7 @@ impl<F: Fabric> Engine<F> {
             found = Err(peer_table.message_error(worker, failure, &pattern.describe()));
         }
         for manner in [Manner::Sole, Manner::Casual, Manner::Orphan] {
-            worker.message_deadlines.since.remove(&(subject, manner));
+            worker.health.message_deadlines.since.remove(&(subject, manner));
         }
         found
     }
@@ -130,7 +130,8 @@ impl<F: Fabric> Engine<F> {
         else {
             return false;
         };
-        if worker.clock >= limit && !std::mem::replace(&mut worker.message_deadlines.has_warned, true) {
+        if worker.clock >= limit && !std::mem::replace(&mut worker.health.message_deadlines.has_warned, true)
+        {
             let (me, seconds) = (worker.config.me, limit.as_secs_f64());
             let warning = format!(
                 "spare process {me} exits, as no rebuild took it within SHOAL_MESSAGE_DEADLINE ({seconds} s)"

@@ -24,7 +24,7 @@ use crate::base::Request;
 use crate::base::limits::{DEADLOCK_PROBE_DELAY, DEADLOCK_PROBE_LIFE, SURVEYED_PEERS};
 use crate::comm::{Comm, Counterpart};
 use crate::engine::Engine;
-use crate::worker::{Answer, DeadlockProbe, DeadlockProbeName, Joined, Worker};
+use crate::worker::{Answer, DeadlockProbe, DeadlockProbeName, Health, Joined, Worker};
 
 /// The communicator and the source of the `MPI_Probe` in which the caller is blocked, if it is.
 type Probe = Option<(CommId, Option<Rank>)>;
@@ -53,7 +53,7 @@ impl Impasse {
 impl<F: Fabric> Engine<F> {
     /// For a caller that is about to insist, but may return with its requests still pending. It is not stuck.
     pub fn drop_deadlock_probes(&mut self) {
-        self.worker.deadlock_probes.open.clear();
+        self.worker.health.deadlock_probes.open.clear();
         self.create_queries.may_be_crossed = false;
     }
 
@@ -65,7 +65,13 @@ impl<F: Fabric> Engine<F> {
         probe: Probe,
         has_several: bool,
     ) {
-        let Worker { deadlock_probes, clock, requests: all, config, anybody_spent, .. } = &mut self.worker;
+        let Worker {
+            health: Health { deadlock_probes, anybody_spent, .. },
+            clock,
+            requests: all,
+            config,
+            ..
+        } = &mut self.worker;
         let (idle_for, me) = (*clock - deadlock_probes.idle_since, config.me);
         if deadlock_probes.history != all.history() || idle_for < DEADLOCK_PROBE_DELAY {
             return;
@@ -73,7 +79,7 @@ impl<F: Fabric> Engine<F> {
         if has_several && *anybody_spent && *clock >= deadlock_probes.next_at {
             deadlock_probes.next_at = *clock + idle_for.min(DEADLOCK_PROBE_LIFE);
             if self.impasse(requests.clone(), probe).is_some_and(|impasse| impasse.orphan.is_some()) {
-                let Worker { deadlock_probes, clock, .. } = &mut self.worker;
+                let Worker { health: Health { deadlock_probes, .. }, clock, .. } = &mut self.worker;
                 deadlock_probes.begun += 1;
                 deadlock_probes.hear_query(
                     me,
@@ -98,7 +104,7 @@ impl<F: Fabric> Engine<F> {
                     .as_ref()
                     .is_some_and(|it| it.parent.is_some() && it.unconfirmed.is_empty())
         };
-        if !self.worker.deadlock_probes.open.values().any(is_due) {
+        if !self.worker.health.deadlock_probes.open.values().any(is_due) {
             return;
         }
         let Some(Impasse { live_peers, orphan, is_wide }) = self.impasse(requests, probe) else {
@@ -107,7 +113,7 @@ impl<F: Fabric> Engine<F> {
         let frames =
             self.comms.values().map(|it| it.peer_table.posted_frames + it.peer_table.taken_frames).sum();
         let (worker, mut is_proven) = (&mut self.worker, false);
-        let mut open = std::mem::take(&mut worker.deadlock_probes.open);
+        let mut open = std::mem::take(&mut worker.health.deadlock_probes.open);
         let (activity, me) = ((worker.requests.history(), frames), worker.config.me);
         open.retain(|&initiator, deadlock_probe| {
             let name = DeadlockProbeName { initiator, number: deadlock_probe.number };
@@ -138,7 +144,7 @@ impl<F: Fabric> Engine<F> {
             }
             true
         });
-        worker.deadlock_probes.open = open;
+        worker.health.deadlock_probes.open = open;
         if is_proven {
             self.give_up_if_hopeless(orphan);
         }
@@ -158,7 +164,7 @@ impl<F: Fabric> Engine<F> {
         let unmatched: FxHashMap<_, _> = comms.flat_map(|comm| comm.unmatched()).collect();
         let mut impasse = Impasse::default();
         // Unless this process is an initiator, one more peer is enough to show that the wait is wide.
-        let most = if worker.deadlock_probes.open.contains_key(&worker.config.me) {
+        let most = if worker.health.deadlock_probes.open.contains_key(&worker.config.me) {
             usize::MAX
         } else {
             SURVEYED_PEERS + 1

@@ -33,7 +33,7 @@ impl<F: Fabric> Engine<F> {
         samples: &mut Samples,
     ) -> bool {
         let is_due = self.worker.clock >= *samples.taken_at.get_or_insert(self.worker.clock) + BEAT;
-        let seems_hopeless = self.worker.anybody_spent
+        let seems_hopeless = self.worker.health.anybody_spent
             && self.first_if_all(watched.clone().chain(samples.hopeful), Comm::prognosis).is_some();
         if is_due || seems_hopeless {
             *samples = self.take_samples(rest.clone());
@@ -58,7 +58,7 @@ impl<F: Fabric> Engine<F> {
         let worker = &self.worker;
         let mut samples =
             Samples { taken_at: Some(worker.clock), endings: self.endings(), ..Samples::default() };
-        if !worker.anybody_spent {
+        if !worker.health.anybody_spent {
             return samples;
         }
         let mut culprits = FxHashMap::default();
@@ -70,7 +70,7 @@ impl<F: Fabric> Engine<F> {
             match self.proxies(request).find_map(|part| culprits.get(&part)) {
                 None => samples.hopeful = samples.hopeful.or(Some(request)),
                 // A request to a departed member fails even where another thread could cancel it.
-                Some(culprit) if worker.departed_members.contains(culprit) => {
+                Some(culprit) if worker.health.departed_members.contains(culprit) => {
                     samples.hopeless = Some(request)
                 }
                 Some(_) => samples.hopeless = samples.hopeless.or(Some(request)),

@@ -20,7 +20,7 @@ impl<F: Fabric> Engine<F> {
             for (rank, is_for_messages) in peers.iter().map(|&rank| (rank, true)).chain(for_call) {
                 let peer = comm.peer_table.group.process(rank);
                 if worker.is_remote(peer)
-                    && !worker.failed.contains_key(&peer)
+                    && !worker.health.failed.contains_key(&peer)
                     && comm.peer_table.broken(rank).is_none()
                 {
                     needs.push((peer, id, rank, is_for_messages));
@@ -31,7 +31,7 @@ impl<F: Fabric> Engine<F> {
         peers.sort_unstable();
         peers.dedup();
         for BrokenLink { peer, is_damaged } in worker.fabric.test_links(&peers) {
-            worker.outages.note_stuck_frames(worker.clock);
+            worker.health.outages.note_stuck_frames(worker.clock);
             for &(_, id, rank, is_for_messages) in needs.iter().filter(|need| need.0 == peer) {
                 let comm = self.comms.get_mut(&id).expect("it has just named its peers");
                 if is_for_messages {

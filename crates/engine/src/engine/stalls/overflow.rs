@@ -50,7 +50,7 @@ impl Overflow {
         self.asked = asked;
         // A process that has failed takes nothing back.
         if !self.standing.is_empty() {
-            let failed = worker.view.failure_log.failed();
+            let failed = worker.health.view.failure_log.failed();
             self.standing.retain(|_, query| {
                 query.askers = query.askers.without(&failed);
                 !query.askers.is_empty()
@@ -80,7 +80,7 @@ impl Overflow {
 /// Sends a query, or takes it back. No data depends on it, so a peer that has no
 /// descriptor left is no broken link.
 fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: bool) {
-    if to == worker.config.me || worker.failed.contains_key(&to) {
+    if to == worker.config.me || worker.health.failed.contains_key(&to) {
         return;
     }
     let memory = worker.fabric.allocate(question.len());

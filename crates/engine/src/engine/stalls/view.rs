@@ -12,7 +12,7 @@ use crate::base::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::base::{Error, ErrorKind};
 use crate::comm::Comm;
 use crate::engine::Engine;
-use crate::worker::{AsyncEvent, Fate, Worker};
+use crate::worker::{AsyncEvent, Fate, Health, Worker};
 
 /// What a process knows of its own place in the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,10 +34,10 @@ impl<F: Fabric> Engine<F> {
         }
         self.worker.read_clock();
         // The agent may have been suspended too, so only a view that it makes from now on counts.
-        if std::mem::take(&mut self.worker.was_away) && self.worker.config.timeouts {
+        if std::mem::take(&mut self.worker.health.was_away) && self.worker.config.timeouts {
             self.worker.request_receipt();
         }
-        let is_sure = self.is_report_taken() && !self.worker.view.is_in_doubt;
+        let is_sure = self.is_report_taken() && !self.worker.health.view.is_in_doubt;
         if is_sure { Membership::Member } else { Membership::InDoubt }
     }
 
@@ -52,8 +52,9 @@ impl<F: Fabric> Engine<F> {
         self.is_report_taken().then_some(())?;
         self.with_comm(id, |comm, worker| {
             let group = comm.peer_table.group.clone();
-            let unheard = group.sorted_indices(&worker.everybody).intersection(&worker.view.unheard);
-            let lost = if is_overdue { unheard.clone() } else { unheard.intersection(&worker.view.silent) };
+            let unheard = group.sorted_indices(&worker.everybody).intersection(&worker.health.view.unheard);
+            let lost =
+                if is_overdue { unheard.clone() } else { unheard.intersection(&worker.health.view.silent) };
             let lost =
                 lost.first().and_then(|it| group.rank_of(worker.everybody.layout().rank_at_sorted(it)));
             if let Some(rank) = lost {
@@ -70,19 +71,23 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether the agent has acted on an abort or on the end of finalizing, so that the process may exit.
     pub fn is_report_taken(&self) -> bool {
-        let receipt =
-            self.worker.view.receipts.get(self.worker.everybody.layout().local_of(self.worker.config.me));
-        self.excluded.is_some() || receipt.copied().unwrap_or(0) == self.worker.report.receipt
+        let receipt = self
+            .worker
+            .health
+            .view
+            .receipts
+            .get(self.worker.everybody.layout().local_of(self.worker.config.me));
+        self.excluded.is_some() || receipt.copied().unwrap_or(0) == self.worker.health.report.receipt
     }
 
     /// Whether control traffic has arrived from every node.
     pub fn has_heard_all_nodes(&self) -> bool {
-        self.worker.view.has_heard_all_nodes
+        self.worker.health.view.has_heard_all_nodes
     }
 
     /// Whether nothing has been heard of `process` for so long that a wait for it would fail.
     pub fn is_silent(&self, process: Process) -> bool {
-        self.worker.view.silent.contains(self.worker.sorted_index(process))
+        self.worker.health.view.silent.contains(self.worker.sorted_index(process))
     }
 
     /// Whether `id` refuses collectives.
@@ -94,7 +99,7 @@ impl<F: Fabric> Engine<F> {
     /// How many recoveries this process has taken part in.
     #[inline]
     pub fn recoveries(&self) -> u64 {
-        self.worker.recoveries
+        self.worker.health.recoveries
     }
 
     /// Whether this process takes no further part in the job.
@@ -110,22 +115,22 @@ impl<F: Fabric> Engine<F> {
 
     /// How many of the job's processes are known here to have failed.
     pub fn failures(&self) -> usize {
-        self.worker.failed.len()
+        self.worker.health.failed.len()
     }
 
     /// How many of them were left out while they may have been running.
     pub fn evictions(&self) -> usize {
-        self.worker.evictions
+        self.worker.health.evictions
     }
 
     /// How long this process has known of the latest of those.
     pub fn time_since_eviction(&self) -> Duration {
-        self.worker.fabric.now().saturating_sub(self.worker.evicted_at)
+        self.worker.fabric.now().saturating_sub(self.worker.health.evicted_at)
     }
 
     /// Those of them that may still run, in ascending order.
     pub fn left_out(&self) -> Vec<Process> {
-        let Worker { failed, view, .. } = &self.worker;
+        let Worker { health: Health { failed, view, .. }, .. } = &self.worker;
         let may_run = |process: &Process| {
             failed[process] == Fate::LeftOut
                 && !view.failure_log.dead.contains(self.worker.sorted_index(*process))
@@ -137,7 +142,7 @@ impl<F: Fabric> Engine<F> {
 
     /// If a member of `id` is silent, the error of a call that may be waiting for it outside the engine.
     pub fn check_none_silent(&self, id: CommId, call: &str) -> Result<(), Error> {
-        if self.worker.view.silent.is_empty() {
+        if self.worker.health.view.silent.is_empty() {
             return Ok(());
         }
         let peer_table = &self.comms[&id].peer_table;
@@ -162,7 +167,8 @@ impl<F: Fabric> Engine<F> {
         self.check_own_membership(id, call)?;
         let comm = &self.comms[&id];
         let Some(&rank) = comm.failed.first() else { return Ok(()) };
-        let is_dead = self.worker.failed.get(&comm.peer_table.group.process(rank)) == Some(&Fate::Dead);
+        let is_dead =
+            self.worker.health.failed.get(&comm.peer_table.group.process(rank)) == Some(&Fate::Dead);
         let failure = comm.peer_table.blame(rank, if is_dead { Cause::Dead } else { Cause::LeftOut });
         Err(comm.peer_table.error(&self.worker, failure, call))
     }
@@ -190,9 +196,9 @@ impl<F: Fabric> Engine<F> {
     #[inline(never)]
     pub(crate) fn take_view(&mut self, bytes: &[u8]) {
         let Some(view) = decode::<View>(bytes) else { return };
-        let old = std::mem::replace(&mut self.worker.view, view);
+        let old = std::mem::replace(&mut self.worker.health.view, view);
         let (me, failure_log) =
-            (self.worker.sorted_index(self.worker.config.me), self.worker.view.failure_log.clone());
+            (self.worker.sorted_index(self.worker.config.me), self.worker.health.view.failure_log.clone());
         // The deaths that an abort brings about are no news.
         if let Some(Abort { is_in_doubt, author, code }) = failure_log.abort {
             let is_news = author != me && old.failure_log.abort.is_none();
@@ -212,25 +218,27 @@ impl<F: Fabric> Engine<F> {
             self.mark_failed(&dead, Fate::Dead);
             self.mark_failed(&news.without(&dead), Fate::LeftOut);
         }
-        let (now, has_other_errors) = (self.worker.fabric.now(), self.worker.view.errors != old.errors);
+        let (now, has_other_errors) =
+            (self.worker.fabric.now(), self.worker.health.view.errors != old.errors);
         if has_other_errors {
             self.take_errors();
         }
         // Questions that a partition has lost must be put again when it heals.
-        let has_heard_again = !self.worker.view.silent.covers(&old.silent);
+        let has_heard_again = !self.worker.health.view.silent.covers(&old.silent);
         if has_other_errors || has_heard_again || failure_log.failed() != old.failure_log.failed() {
             self.new_comms.note_fault(now);
         }
-        let Worker { revocations, view, everybody, unreported_errors, .. } = &mut self.worker;
+        let Worker { health: Health { revocations, view, unreported_errors, .. }, everybody, .. } =
+            &mut self.worker;
         revocations.review([&old, view], everybody, now, unreported_errors);
-        if self.worker.view.silent != old.silent {
+        if self.worker.health.view.silent != old.silent {
             self.review_windows();
         }
         self.take_decisions();
         self.end_rebuilds();
         self.judge_abandoned_agreements();
         self.warn_of_lost_spares(&old);
-        if self.worker.view.stall_queries != old.stall_queries {
+        if self.worker.health.view.stall_queries != old.stall_queries {
             self.answer_stall_queries();
         }
         self.end_if_job_is_over();
@@ -239,26 +247,27 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn take_errors(&mut self) {
-        for broadcast in self.worker.view.errors.clone() {
+        for broadcast in self.worker.health.view.errors.clone() {
             if let Some(comm) = self.comms.get_mut(&broadcast.comm.id) {
                 comm.take_error_broadcast(&mut self.worker, &broadcast);
             }
         }
         let mut subjects: Vec<_> =
-            self.worker.view.errors.iter().map(|broadcast| broadcast.subject()).collect();
+            self.worker.health.view.errors.iter().map(|broadcast| broadcast.subject()).collect();
         subjects.sort_unstable();
         self.worker
+            .health
             .unreported_errors
             .retain(|broadcast| subjects.binary_search(&broadcast.subject()).is_err());
     }
 
     pub(crate) fn mark_failed(&mut self, sorted_indices: &RangeSet, fate: Fate) {
         for process in self.worker.processes(sorted_indices) {
-            if let Entry::Vacant(entry) = self.worker.failed.entry(process) {
+            if let Entry::Vacant(entry) = self.worker.health.failed.entry(process) {
                 entry.insert(fate);
                 if fate == Fate::LeftOut {
-                    self.worker.evictions += 1;
-                    self.worker.evicted_at = self.worker.fabric.now();
+                    self.worker.health.evictions += 1;
+                    self.worker.health.evicted_at = self.worker.fabric.now();
                 }
                 self.worker.fabric.forget(process);
                 self.comms.values_mut().for_each(|comm| comm.lose(&mut self.worker, process, fate));
@@ -287,7 +296,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         self.worker.read_clock();
-        self.worker.outages.note_stuck_frames(self.worker.clock);
+        self.worker.health.outages.note_stuck_frames(self.worker.clock);
         // No communicator here can speak for such frames, and the peer cannot see that they are missing.
         let is_stray = |id: &CommId| *id != CommId::STALL_QUERIES && !self.comms.contains_key(id);
         let has_strays = comms.iter().any(is_stray);
@@ -323,8 +332,8 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn beat(&mut self, fresh: u64) {
         self.answer_stall_queries();
         self.enter_barrier_if_drained();
-        self.worker.deadlock_probes.beat(self.worker.requests.history(), self.worker.clock);
-        if self.worker.is_finalizing {
+        self.worker.health.deadlock_probes.beat(self.worker.requests.history(), self.worker.clock);
+        if self.worker.health.is_finalizing {
             self.take_part_in_deadlock_probes(std::iter::empty(), None);
         }
         self.worker.requests.wake_all();
@@ -362,14 +371,14 @@ impl<F: Fabric> Engine<F> {
         self.end_finalizing_if_due();
         let is_needed = waits != Waits::default() || self.is_asked();
         // Once the job has finished, other nodes exit and refuse connections.
-        let may_test = self.worker.config.timeouts && !self.worker.view.failure_log.is_finished;
+        let may_test = self.worker.config.timeouts && !self.worker.health.view.failure_log.is_finished;
         if is_needed && may_test {
             self.worker.fabric.check_reach();
         }
         self.test_needed_links(stalled.iter().filter(|_| may_test).map(|(_, id, peers)| (*id, &peers[..])));
         let stall = if is_needed && may_test { self.worker.fabric.longest_stall() } else { None };
-        self.worker.report.stall = stall.map(|(peer, time)| (self.worker.node_of(peer), time));
-        self.worker.report.waits = waits;
+        self.worker.health.report.stall = stall.map(|(peer, time)| (self.worker.node_of(peer), time));
+        self.worker.health.report.waits = waits;
         self.worker.is_seeking_afar &= self.comms.values().any(|comm| comm.is_seeking());
         self.share_new_comm_errors();
         self.worker.publish_report();

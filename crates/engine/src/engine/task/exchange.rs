@@ -169,7 +169,7 @@ impl Exchange {
 
     /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.
     fn prognosis<F: Fabric>(&self, engine: &Engine<F>, id: CommId) -> Option<Failure> {
-        let comm = engine.worker.anybody_spent.then(|| &engine.comms[&id])?;
+        let comm = engine.worker.health.anybody_spent.then(|| &engine.comms[&id])?;
         // Only in a communicator that this member has left does a part fail without closing it.
         let own = self.has_failed.then(|| comm.peer_table.blame(comm.peer_table.rank, Cause::Departed));
         let receivers = self.receivers(comm, &engine.worker).filter(|&to| comm.has_taken_all(to));

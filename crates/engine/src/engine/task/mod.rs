@@ -102,7 +102,7 @@ impl<F: Fabric> Engine<F> {
     /// Carries on the tasks that have been woken. Returns whether that started or ended any request.
     pub(crate) fn run_tasks(&mut self) -> bool {
         let before = self.worker.requests.history();
-        if !self.worker.create_queries.is_empty() {
+        if !self.worker.health.create_queries.is_empty() {
             self.heed_create_queries();
         }
         while let Some(index) = self.worker.requests.woken.pop_front() {
@@ -180,7 +180,7 @@ impl<F: Fabric> Engine<F> {
     /// Whether a part has ended, after giving it up if it is hopeless. For a part that cannot be cancelled, and so need
     /// not wait for a member that has left.
     fn has_ended_or_is_given_up(&mut self, part: Request) -> bool {
-        if self.worker.anybody_spent {
+        if self.worker.health.anybody_spent {
             self.give_up_if_hopeless([part]);
         }
         self.is_complete(part)

@@ -59,7 +59,7 @@ impl<F: Fabric> Worker<F> {
     }
 
     pub fn send_answer_on(&mut self, lane: Lane, to: Process, comm: CommId, answer: &Answer) {
-        if to == self.config.me || self.failed.contains_key(&to) {
+        if to == self.config.me || self.health.failed.contains_key(&to) {
             return;
         }
         let bytes = encode(&(comm, answer));

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 use shoal_wire::{CommId, Fabric, Failure, Tag};
 
+use super::Health;
 use crate::base::Request;
 use crate::base::limits::{LATE_WARNING, STALL};
 use crate::worker::{AsyncEvent, Worker};
@@ -45,12 +46,14 @@ impl<F: Fabric> Worker<F> {
     /// Whether any wait could be past a deadline, or part of a deadlock that somebody is looking for.
     #[inline]
     pub fn keeps_message_deadlines(&self) -> bool {
-        self.anybody_spent || self.config.message_deadline.is_some() || self.deadlock_probes.is_any_open()
+        self.health.anybody_spent
+            || self.config.message_deadline.is_some()
+            || self.health.deadlock_probes.is_any_open()
     }
 
     /// How long the caller has waited for `subject` in this manner, counted from the first call.
     pub fn waited(&mut self, subject: Subject, manner: Manner) -> Duration {
-        let Self { message_deadlines, requests, clock, .. } = self;
+        let Self { health: Health { message_deadlines, .. }, requests, clock, .. } = self;
         let has_sent = std::mem::take(&mut message_deadlines.has_sent);
         if std::mem::replace(&mut message_deadlines.history, requests.history()) != message_deadlines.history
             || has_sent
@@ -73,12 +76,12 @@ impl<F: Fabric> Worker<F> {
 
     /// Whether it is worth finding out if the wait is an orphan, which is slow.
     pub fn is_idle_in(&mut self, subject: Subject) -> bool {
-        self.anybody_spent && self.waited(subject, Manner::Casual) >= STALL
+        self.health.anybody_spent && self.waited(subject, Manner::Casual) >= STALL
     }
 
     pub fn is_orphan_overdue(&mut self, subject: Subject, failure: Failure) -> bool {
         let waited = self.waited(subject, Manner::Orphan);
-        if waited >= LATE_WARNING && !std::mem::replace(&mut self.message_deadlines.has_warned, true) {
+        if waited >= LATE_WARNING && !std::mem::replace(&mut self.health.message_deadlines.has_warned, true) {
             let (Failure { culprit, witness, .. }, seconds) = (failure, waited.as_secs());
             let node = &self.config.node_names[self.config.nodes.at(self.config.me)];
             self.async_events.push_back(AsyncEvent::Warning(format!(

@@ -25,7 +25,7 @@ impl<F: Fabric> Worker<F> {
 
     /// Learns their names and addresses. A decision that gives a newcomer a rank comes in the same view or a later one.
     pub fn meet_newcomers(&mut self) {
-        for (node, newcomer) in self.view.failure_log.newcomers(self.founders()) {
+        for (node, newcomer) in self.health.view.failure_log.newcomers(self.founders()) {
             if let Some(name) = std::sync::Arc::make_mut(&mut self.config.node_names).get_mut(node) {
                 name.clone_from(&newcomer.name);
                 self.fabric.introduce(node, &newcomer.address);
