@@ -3,6 +3,8 @@
 //! The two sides share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one
 //! [`View`] for the whole node. So nothing is lost or repeated when another process takes the agent over.
 
+#![expect(missing_docs, reason = "most fields' names say it all")]
+
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -43,10 +45,11 @@ pub struct Report {
     /// The agreements that the rank has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
-    /// While the rank waits or is waited for: the node to which it has longest [found no path](shoal_wire::Transport::longest_stall), and for how long.
+    /// While the rank waits or is waited for: the node to which it has longest [found no path](shoal_wire::LinkHealth::longest_stall), and for how long.
     pub stall: Option<(Node, Duration)>,
 }
 
+/// How near a process is to its end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     #[default]
@@ -73,6 +76,7 @@ pub struct StallQuery {
     pub about: RangeSet,
 }
 
+/// What a [`StallQuery`] is about.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Topic {
     Collective(OpenCall),
@@ -158,6 +162,7 @@ impl ErrorBroadcast {
     }
 }
 
+/// The communicator, the broken link if there is one, and whether the error is a revocation.
 pub type Subject = (CommKey, Option<[Node; 2]>, bool);
 
 /// One agreement: a communicator's are numbered from 0.
@@ -167,6 +172,7 @@ pub struct AgreementKey {
     pub number: u64,
 }
 
+/// The call by which a rank has entered an agreement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Agree,
@@ -177,6 +183,7 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// The call, as errors name it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Agree => "agree",
@@ -186,6 +193,7 @@ impl Purpose {
         }
     }
 
+    /// Whether the call makes a communicator.
     pub fn makes_comm(self) -> bool {
         matches!(self, Self::Shrink | Self::Rebuild)
     }
@@ -222,6 +230,7 @@ pub struct Participants {
     pub other_programs: RangeSet,
 }
 
+/// Why a rank will not enter an agreement.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Excuse {
     /// The rank has freed the communicator or finalized.
@@ -230,6 +239,7 @@ pub enum Excuse {
     Decided(u32),
 }
 
+/// What an agreement has decided, which is the same for every participant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decision {
     /// The AND of the flags of each side of an intercommunicator. An intracommunicator uses the first.
@@ -330,6 +340,7 @@ pub struct EvictionState {
     pub proposal: Option<(Ballot, EvictionProposal)>,
 }
 
+/// What a vote of the job is to add to its [`EvictionState`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EvictionProposal {
     pub evicted: RangeSet,
@@ -358,6 +369,7 @@ impl FailureLog {
         self.eviction_state.evicted.clone()
     }
 
+    /// The processes that are out of the job, for any reason.
     pub fn failed(&self) -> RangeSet {
         self.eviction_state.evicted.union(&self.dead).union(&self.withdrawn)
     }
@@ -407,14 +419,17 @@ impl EvictionState {
     }
 }
 
+/// The form in which reports, views and packets travel.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_allocvec(value).expect("plain data has an encoding")
 }
 
+/// `None` if the bytes are garbled.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok()
 }
 
+/// A checksum by which two copies of a value are compared.
 pub fn digest(value: &impl Serialize) -> u32 {
     shoal_wire::checksum(&encode(value))
 }

@@ -17,8 +17,6 @@
 //! | [`held_news`] | When may ranks go on with it? |
 //! | [`admission`] | Which new nodes have joined? |
 
-#![expect(missing_docs)]
-
 mod admission;
 mod agreement;
 pub mod control;
@@ -52,7 +50,9 @@ use self::failure_detector::FailureDetector;
 use self::fragments::Assembly;
 use self::gossip::Gossip;
 use self::held_news::HeldNews;
-pub use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, OUTAGE_DEADLINE};
+pub use self::limits::{
+    ANSWER_DEADLINE, ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, OUTAGE_DEADLINE, SILENCE_FOUND,
+};
 use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};

@@ -11,7 +11,9 @@
 
 use std::time::Duration;
 
-use shoal_wire::limits::table;
+use shoal_wire::limits::{
+    AGREEMENT_DEADLINE, BEAT, ERROR_DEADLINE, SILENCE, TAKEOVER, end_before, sum, table,
+};
 
 // Failure detection.
 
@@ -165,7 +167,7 @@ pub const KEPT_STALL_QUERIES: usize = 16 * STALL_QUERIES;
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
 /// A node that has heard no majority proposes no eviction until it has heard one again for this long. So the
 /// rest of a network that heals gets a whole timeout in which to be heard.
-pub const HEALING: Duration = shoal_wire::limits::SILENCE;
+pub const HEALING: Duration = SILENCE;
 /// In a small job, a majority that is unheard for this long may be an outage. Gossip takes a third as long.
 pub const LULL: Duration = Duration::from_millis(1200);
 /// How long the coordinator keeps an eviction request, and how long its sender waits before it coordinates a
@@ -245,3 +247,22 @@ pub const STALL_AND_SILENCE: Duration = Duration::from_millis(8800);
 
 /// How far the start of a listed stall may seem to move without a new version. Channels, engine and agent each have their own tick.
 pub const STALL_SLACK_TICKS: u32 = 5;
+
+/// How long after a process has stopped, or has been cut off, a rank that waits for it finds that.
+pub const SILENCE_FOUND: Duration = sum(&[SILENCE, TICK, BEAT]);
+
+// The timeouts must leave room within the promises. The time that packets take comes on top.
+const _: () = {
+    // A process stops, its node does just before listing it, and then the observer's agent has to be taken over.
+    assert!(end_before(ERROR_DEADLINE, &[QUIET, SILENCE_FOUND, TAKEOVER]));
+    // A process finds no path to a peer, and stops before it has said so.
+    assert!(end_before(ERROR_DEADLINE, &[LISTED_STALL, SILENCE_FOUND]));
+    assert!(end_before(ERROR_DEADLINE, &[STALL_AND_SILENCE, TICK, BEAT]));
+    // An agreement that was open at the fault has no quorum.
+    assert!(end_before(ERROR_DEADLINE, &[SILENCE, QUORUM_TIMEOUT]));
+    // A member is silent, and the coordinator answers nothing. Or most of the job answers nothing.
+    assert!(end_before(AGREEMENT_DEADLINE, &[SILENCE, EVICTION_REQUEST_LIFE, RIVAL_TIMEOUT]));
+    assert!(end_before(AGREEMENT_DEADLINE, &[SILENCE, VOTE_DEADLINE, QUORUM_TIMEOUT]));
+    // A member is silent, while another node nearly is.
+    assert!(end_before(AGREEMENT_DEADLINE, &[SILENCE, EVICTION_MARGIN]));
+};

@@ -34,4 +34,4 @@ pub use engine::{
     NearMiss, PartialPeerComm, PeerComm, Role, Samples, Standing, Subtask, Traffic, Unmatched,
 };
 pub use p2p::{Claim, SendMode};
-pub use worker::{AsyncEvent, Observation, Operator, Upcall, UserFunction};
+pub use worker::{AsyncEvent, Guarding, Observation, Operator, Upcall, UserFunction};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_engine::{Engine, Error, Group, Invocation, Outcome, Request, SendMode, UserFunction};
+use shoal_engine::{Engine, Error, Group, Guarding, Invocation, Outcome, Request, SendMode, UserFunction};
 use shoal_plan::{Call, Collective, Rank};
 use shoal_wire::{Buffer, CommId, Process, Sources, Tag};
 
@@ -168,10 +168,10 @@ impl Caller {
         self.guarding(false, comm, call, contribution)
     }
 
-    /// The same, with [seals](Engine::guarding) if it is `at_risk`, as a nonblocking call is.
+    /// The same, with [guards](Guarding) if it is `at_risk`, as a nonblocking call is.
     pub fn guarding(&self, at_risk: bool, comm: CommId, call: Call, contribution: &[u8]) -> Pending {
         self.start(comm, call, contribution, |engine, invocation| {
-            engine.guarding(at_risk, |engine| engine.collective(comm, invocation))
+            engine.collective_with(comm, invocation, if at_risk { Guarding::On } else { Guarding::Off })
         })
     }
 

@@ -30,6 +30,7 @@ pub const fn join_checksums(mut first: u32, second: u32, mut second_bytes: usize
 pub struct ChecksumJoiner([[u32; 256]; 4]);
 
 impl ChecksumJoiner {
+    /// For second ranges of this length.
     pub const fn new(second_bytes: usize) -> Self {
         let (mut table, mut index) = ([[0; 256]; 4], 0);
         while index < 4 * 256 {
@@ -40,6 +41,7 @@ impl ChecksumJoiner {
         Self(table)
     }
 
+    /// The checksum of the two ranges together.
     #[inline]
     pub fn join(&self, first: u32, second: u32) -> u32 {
         self.0.iter().zip(first.to_le_bytes()).fold(second, |sum, (row, byte)| sum ^ row[usize::from(byte)])

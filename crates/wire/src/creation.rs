@@ -12,6 +12,7 @@ const LAST_ATTEMPT: u64 = 255;
 /// A call that makes communicators, as all who take part can name it beforehand.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
+    /// What the ids of its communicators are counted from.
     pub call: CommId,
     /// For calls without a number: higher than the attempt of any such call that has failed for a member.
     pub attempt: u32,
@@ -50,12 +51,14 @@ impl Origin {
 /// A call that left this process without a communicator.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FailedCreate {
+    /// The call.
     pub origin: Origin,
     /// The failure, with processes in place of ranks.
     pub failure: Option<Failure>,
 }
 
 impl FailedCreate {
+    /// Whether it is that call, in the same attempt or a later one.
     pub fn concerns(&self, origin: &Origin) -> bool {
         self.origin.call == origin.call && self.origin.attempt >= origin.attempt
     }
@@ -66,12 +69,14 @@ impl FailedCreate {
 pub struct Title {
     /// The members' digest.
     pub members: u64,
+    /// The call's tag.
     pub tag: Tag,
 }
 
 /// A creation's sequence number among those of its kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
+    /// Rises when a member has had to forget its count.
     pub era: u64,
     /// How many creations came before it in that era.
     pub number: usize,
@@ -80,13 +85,16 @@ pub struct Place {
 /// One from-group creation, as its members name it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollCall {
+    /// Its kind.
     pub title: Title,
+    /// Its place among those.
     pub place: Place,
     /// How many creations have failed, or been rejected, since the last that is remembered to have succeeded.
     pub failed: usize,
 }
 
 impl RollCall {
+    /// The creation that follows once `count` more have failed.
     pub fn after_failures(self, count: usize) -> Self {
         let place = Place { number: self.place.number + count, ..self.place };
         Self { place, failed: self.failed + count, ..self }

@@ -38,6 +38,7 @@ impl CommId {
         Self(bits)
     }
 
+    /// The id of a communicator that is made from this one. `lineage` tells it from the others.
     pub fn child(self, lineage: [u64; 2]) -> Self {
         Self(digest_words(self.0, lineage))
     }

@@ -21,6 +21,7 @@ enum Packed {
     Bitmap(Vec<u8>),
 }
 
+#[expect(missing_docs, reason = "these are the usual operations on sets")]
 impl RangeSet {
     pub const EMPTY: Self = Self(SmallVec::new_const());
 

@@ -142,6 +142,7 @@ impl Signature {
         )
     }
 
+    /// The signature of making a shadow of the communicator.
     pub fn shadowing(number: u64) -> Self {
         Self::pack(number, SHADOW, 0, 0, DUPLICATION)
     }
@@ -151,10 +152,12 @@ impl Signature {
         Self::pack(number, 0, 0, 0, DUPLICATION)
     }
 
+    /// The signature of a neighbourhood collective.
     pub fn exchange(number: u64) -> Self {
         Self::pack(number, 0, 0, 0, EXCHANGE)
     }
 
+    /// The signature of connecting to another group, by way of `leader`.
     pub fn connection(number: u64, leader: Rank) -> Self {
         Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
     }
@@ -174,6 +177,7 @@ impl Signature {
         Self([self.0[0] | low(number, NUMBER_BITS), self.0[1]])
     }
 
+    /// Whether it is of the call with this number, of which it keeps only the low bits.
     pub fn has_number(self, number: u64) -> bool {
         self.number() == low(number, NUMBER_BITS)
     }
@@ -226,6 +230,7 @@ impl Signature {
             || self.operator() == Self::LARGE_ELEMENTS
     }
 
+    /// The call's root, if it has one and that has not been hashed.
     pub fn root(self) -> Option<Rank> {
         ((self.0[0] >> NUMBER_BITS) as Rank).checked_sub(1).filter(|_| !self.is_hashed())
     }

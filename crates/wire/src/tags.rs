@@ -17,6 +17,7 @@ const KIND_BITS: Tag = 0xff << u16::BITS;
 /// would need 268 million collectives under way at once.
 const NUMBER_BITS: Tag = RANGE - (1 << u32::BITS);
 
+/// The tag of one message of the neighbourhood collective with this number.
 pub fn exchange_tag(number: u64, kind: u8, label: u16) -> Tag {
     FIRST_OWN_TAG + ((number << u32::BITS) & NUMBER_BITS) + (Tag::from(kind) << u16::BITS) + Tag::from(label)
 }

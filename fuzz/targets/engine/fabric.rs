@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_wire::{
-    At, Control, Counter, Event, ExposedBuffer, Header, Process, SharedMemory, Sources, Transport,
+    At, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process, SharedMemory, Sources, Transport,
 };
 
 /// Only a size, since no decision depends on data. Every access is checked against it.
@@ -201,12 +201,12 @@ impl Transport<Memory> for Port {
         cut_pass_short,
         limit_bulk,
         cut_burst_short,
-        is_stuck,
         note_received,
-        check_reach,
-        test_links,
-        longest_stall
     );
+}
+
+impl LinkHealth for Port {
+    shoal_wire::plain_answers!(is_stuck, check_reach, test_links, longest_stall);
 }
 
 impl Control for Port {

@@ -83,7 +83,7 @@ impl Error {
         Complaint::new(kind, reason.to_owned()).into_error(call)
     }
 
-    /// What `receiver` makes of a message that does not fit its [guard](crate::Engine::guarding).
+    /// What `receiver` makes of a message that does not fit its [guard](crate::Guarding).
     #[cold]
     pub(crate) fn of_changed_buffer(config: &JobConfig, group: &Group, sender: Rank, receiver: Rank) -> Self {
         let reason = format!(

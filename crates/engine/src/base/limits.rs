@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_wire::limits::table;
+use shoal_agent::{ANSWER_DEADLINE, SILENCE_FOUND};
+use shoal_wire::limits::{AGREEMENT_DEADLINE, BEAT, ERROR_DEADLINE, SILENCE, end_before, table};
 
 // Collectives.
 
@@ -151,8 +152,6 @@ pub const PINNED_BYTES: usize = 4 << 10;
 
 /// A stalled collective on up to so many nodes has all links between them tested. On more, it has a ring of them.
 pub(crate) const FULLY_TESTED_NODES: usize = 9;
-/// How often a process looks at its waits. One that spans two beats is held against the agent's view.
-pub(crate) const BEAT: Duration = Duration::from_millis(100);
 /// With this many requests pending, a slow beat puts off the next. With fewer, it was slow for want of a core, and must
 /// not.
 pub(crate) const MANY_REQUESTS: usize = 10_000;
@@ -332,3 +331,13 @@ pub const UNCONFIRMED_BYTES: usize = 1 << 20;
 
 /// An origin also waits once so many sends and receives of one window are under way.
 pub const OUTSTANDING_ACCESSES: usize = 256;
+
+// The timeouts must leave room within the promises. The time that packets take comes on top.
+const _: () = {
+    // A window is polled while a member is silent.
+    assert!(end_before(ERROR_DEADLINE, &[SILENCE_FOUND, WINDOW_HEARTBEAT_WAIT]));
+    // A process finalizes while a member is silent.
+    assert!(end_before(ERROR_DEADLINE, &[SILENCE_FOUND, HEARTBEAT_WAIT]));
+    // A member is silent, then a node of spares is mute, and then a spare does not join.
+    assert!(end_before(AGREEMENT_DEADLINE, &[SILENCE, ANSWER_DEADLINE, SHORTEST_WELCOME]));
+};

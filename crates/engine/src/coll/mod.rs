@@ -30,7 +30,7 @@ use self::vector::VectorColl;
 use crate::base::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
 use crate::base::{Outcome, Request};
 use crate::pacing::Stage;
-use crate::worker::{BufferGuards, Observation, Operator, PeerTable, Worker};
+use crate::worker::{BufferGuards, Guarding, Landing, Observation, Operator, PeerTable, Worker};
 
 pub(crate) type OperatorOf<F> = Operator<<F as Memory>::Operator, <F as Memory>::Region>;
 
@@ -86,17 +86,17 @@ enum Guard<M> {
 }
 
 impl<F: Fabric> Pending<F> {
-    /// If it `may_defer`, the guards of a large input are left for [`Collectives::make_guards`].
+    /// If it `may_defer`, the guards of a large input are left for [`Collectives::make_guards`]. Returns whether they are.
     #[inline]
-    fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, may_defer: bool) {
-        let Guard::Due = self.guard else { return };
+    fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, may_defer: bool) -> bool {
+        let Guard::Due = self.guard else { return false };
         let call = &self.invocation.call;
         let in_output = call.offset_in_output(peer_table.rank, peer_table.size());
         let start = in_output.map_or(Space::Input.at(0), |offset| Space::Output.at(offset));
         let bytes = call.contribution_bytes(peer_table.rank, peer_table.size());
         let Some(data) = self.invocation.at(start).filter(|_| bytes > 0) else {
             self.guard = Guard::Needless;
-            return;
+            return false;
         };
         // A broadcast has an input only if an earlier stage has kept its data from the program until now.
         let is_broadcast = matches!(call.collective, Collective::Broadcast { .. });
@@ -105,15 +105,15 @@ impl<F: Fabric> Pending<F> {
         let keeps_block = call.in_place && matches!(call.collective, Collective::Scatter { .. });
         let gap = if keeps_block { call.block(peer_table.rank, peer_table.size()) } else { 0..0 };
         let mut guards = BufferGuards::new(worker, bytes, gap);
-        if may_defer && bytes > GUARDED_SLICE_BYTES && start.space == Space::Input {
-            worker.unguarded = Some((peer_table.id, self.request));
-        } else {
+        let is_deferred = may_defer && bytes > GUARDED_SLICE_BYTES && start.space == Space::Input;
+        if !is_deferred {
             guards.make(&mut worker.fabric, withheld.unwrap_or(data), bytes);
         }
         self.guard = Guard::Guarded(start, guards);
         if let Some(withheld) = withheld {
             worker.copy(withheld, data, bytes);
         }
+        is_deferred
     }
 
     /// Whether the call has nothing to pass on that the program may have changed. This reads all the guarded data.
@@ -351,17 +351,18 @@ impl<F: Fabric> Collectives<F> {
         theirs.is_beyond(run.start - 1).then(|| Signature::exchange(theirs.number()))
     }
 
+    /// Queues a call. Returns whether its guards are left to be [made](Self::make_guards), which a held call's never are.
     pub fn enqueue(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
-        request: Request,
-        signature: Signature,
+        (request, signature): (Request, Signature),
         mut invocation: Invocation<F>,
+        guarding: Guarding,
         is_held: bool,
-    ) -> Result<(), Failure> {
+    ) -> Result<bool, Failure> {
         let (call, mut guard) =
-            (&mut invocation.call, if worker.is_guarding { Guard::Due } else { Guard::Absent });
+            (&mut invocation.call, if guarding == Guarding::On { Guard::Due } else { Guard::Absent });
         if call.in_place
             && matches!(call.collective, Collective::Alltoall | Collective::VectorColl(Flow::AllToAll))
         {
@@ -375,13 +376,12 @@ impl<F: Fabric> Collectives<F> {
         }
         let lane = call.lane(peer_table.size());
         let mut pending = Pending { request, signature, invocation, is_held, guard };
-        if !is_held {
-            pending.guard(worker, peer_table, worker.unguarded.is_none());
-        }
+        let lacks_guards = !is_held && pending.guard(worker, peer_table, true);
         self.lane_queues[lane as usize].queue.push_back(pending);
-        self.unexpected.iter().try_for_each(|unexpected| {
-            self.compare(peer_table, unexpected.envelope.from, unexpected.envelope.signature)
-        })
+        for Unexpected { envelope, .. } in &self.unexpected {
+            self.compare(peer_table, envelope.from, envelope.signature)?;
+        }
+        Ok(lacks_guards)
     }
 
     /// Lets a held call run. Returns its lane, unless it has failed.
@@ -494,6 +494,7 @@ impl<F: Fabric> Collectives<F> {
         envelope @ Envelope { from, signature, .. }: Envelope,
         payload: At<F::Region>,
         bytes: usize,
+        landing: Landing,
     ) -> Result<(), Failure> {
         for lane_queue in &mut self.lane_queues {
             if let Some((running_plan, spaces)) = lane_queue.running()
@@ -502,7 +503,7 @@ impl<F: Fabric> Collectives<F> {
             {
                 let to = to.map_err(|cause| peer_table.blame(from, cause))?;
                 worker.pacing.allowance.spend(bytes / 2);
-                if !worker.in_place.is_delivering {
+                if landing == Landing::Elsewhere {
                     spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
                     worker.store_fence();
                 }

@@ -9,7 +9,7 @@ use super::Comm;
 use crate::base::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::base::{Error, Request};
 use crate::p2p::{Claim, Pattern, SendMode, guard_of};
-use crate::worker::{PeerTable, Worker};
+use crate::worker::{Guarding, PeerTable, Worker};
 
 /// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
 /// probes is waiting too.
@@ -76,8 +76,9 @@ impl<F: Fabric> Comm<F> {
         worker: &mut Worker<F>,
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
+        guarding: Guarding,
     ) -> (Request, bool) {
-        let guard = worker.is_guarding.then(|| guard_of(&mut worker.fabric, &data));
+        let guard = (guarding == Guarding::On).then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
     }
 

@@ -54,7 +54,7 @@ use crate::base::Request;
 use crate::base::limits::RAISED_ALLOWANCE_BYTES;
 use crate::coll::{Collectives, Envelope, Invocation, SEGMENT_BYTES};
 use crate::p2p::{Incoming, Outgoing};
-use crate::worker::{Payload, PeerTable, Worker};
+use crate::worker::{Guarding, Landing, Payload, PeerTable, Worker};
 
 /// How far this member is from being done with a communicator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,8 +104,8 @@ pub(crate) struct Comm<F: Fabric> {
 }
 
 #[inline(never)]
-fn out_of_line(work: impl FnOnce()) {
-    work();
+fn out_of_line<T>(work: impl FnOnce() -> T) -> T {
+    work()
 }
 
 impl<F: Fabric> Comm<F> {
@@ -157,40 +157,61 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// Starts a collective. `sign` makes the signature from the call's number.
+    /// Starts a collective. `sign` makes the signature from the call's number. Also returns whether the call's guards are
+    /// left to be [made](Collectives::make_guards).
     pub fn call(
         &mut self,
         worker: &mut Worker<F>,
         invocation: Invocation<F>,
         sign: impl FnOnce(u64) -> Signature,
-    ) -> Request {
+        guarding: Guarding,
+    ) -> (Request, bool) {
         let lane = invocation.call.lane(self.peer_table.size());
-        let request = self.enqueue(worker, invocation, sign, false);
+        let queued = self.enqueue(worker, invocation, sign, guarding, false);
         self.advance(worker, lane);
-        request
+        queued
     }
 
-    /// Numbers and queues a collective without running it.
-    #[inline(always)]
-    pub fn enqueue(
+    /// Numbers and queues a collective, which does not run until it is [released](Self::release).
+    pub fn hold(
         &mut self,
         worker: &mut Worker<F>,
         invocation: Invocation<F>,
         sign: impl FnOnce(u64) -> Signature,
-        is_held: bool,
+        guarding: Guarding,
     ) -> Request {
+        self.enqueue(worker, invocation, sign, guarding, true).0
+    }
+
+    #[inline(always)]
+    fn enqueue(
+        &mut self,
+        worker: &mut Worker<F>,
+        invocation: Invocation<F>,
+        sign: impl FnOnce(u64) -> Signature,
+        guarding: Guarding,
+        is_held: bool,
+    ) -> (Request, bool) {
         let request = worker.requests.open(self.peer_table.id, false);
         self.collectives.calls += 1;
         let signature = sign(self.collectives.calls);
         if let Some(comm_error) = self.error_state.comm_error {
             let call = signature.describe(worker.config.describe_operator);
             worker.requests.complete(request, Err(self.peer_table.error(worker, comm_error.failure, &call)));
-        } else if let Err(failure) =
-            self.collectives.enqueue(worker, &self.peer_table, request, signature, invocation, is_held)
-        {
+            return (request, false);
+        }
+        let queued = self.collectives.enqueue(
+            worker,
+            &self.peer_table,
+            (request, signature),
+            invocation,
+            guarding,
+            is_held,
+        );
+        if let Err(failure) = queued {
             self.close(worker, failure);
         }
-        request
+        (request, queued == Ok(true))
     }
 
     pub fn release(&mut self, worker: &mut Worker<F>, call: Request) {
@@ -235,7 +256,9 @@ impl<F: Fabric> Comm<F> {
         moved
     }
 
-    /// Handles a frame. The compiler makes a copy of the handling for eager messages, with all that they do not need left out.
+    /// Handles a frame, and returns whether it was a message that no receive waited for.
+    ///
+    /// The compiler makes a copy of the handling for eager messages, with all that they do not need left out.
     #[inline(always)]
     pub fn deliver(
         &mut self,
@@ -244,11 +267,12 @@ impl<F: Fabric> Comm<F> {
         lane: Lane,
         header: &Header,
         payload: At<F::Region>,
-    ) {
+        landing: Landing,
+    ) -> bool {
         if header.is_eager() {
-            self.handle(worker, from, lane, header, payload);
+            self.handle(worker, from, lane, header, payload, landing)
         } else {
-            out_of_line(move || self.handle(worker, from, lane, header, payload));
+            out_of_line(move || self.handle(worker, from, lane, header, payload, landing))
         }
     }
 
@@ -260,11 +284,15 @@ impl<F: Fabric> Comm<F> {
         lane: Lane,
         header: &Header,
         payload: At<F::Region>,
-    ) {
+        landing: Landing,
+    ) -> bool {
         let frame = match self.peer_table.admit(from, lane, header) {
             Ok(Some(frame)) => frame,
-            Ok(None) => return,
-            Err(cause) => return self.fail_peer(worker, from, self.peer_table.blame(from, cause)),
+            Ok(None) => return false,
+            Err(cause) => {
+                self.fail_peer(worker, from, self.peer_table.blame(from, cause));
+                return false;
+            }
         };
         let (comm_error, bytes) = (self.error_state.comm_error, header.length());
         match frame {
@@ -289,7 +317,7 @@ impl<F: Fabric> Comm<F> {
             Frame::Coll(CollFrame::Data { signature, tag, left_bytes, .. }) => {
                 let envelope = Envelope { from, signature, tag, left_bytes };
                 if let Err(failure) =
-                    self.collectives.deliver(worker, &self.peer_table, envelope, payload, bytes)
+                    self.collectives.deliver(worker, &self.peer_table, envelope, payload, bytes, landing)
                 {
                     self.close(worker, failure);
                 }
@@ -310,18 +338,20 @@ impl<F: Fabric> Comm<F> {
                 }
                 // Only frames from other nodes have checksums, which the transport has verified.
                 let checksum =
-                    Some(header.payload_checksum).filter(|&sum| sum != 0 || worker.in_place.is_delivering);
-                self.incoming.hear(
+                    Some(header.payload_checksum).filter(|&sum| sum != 0 || landing == Landing::InPlace);
+                return self.incoming.hear(
                     worker,
                     &mut self.peer_table,
                     from,
                     frame,
                     Payload { at: payload, bytes, checksum },
-                )
+                    landing,
+                );
             }
             Frame::Rma(frame) => self.hear_rma(worker, from, frame, payload, bytes),
             Frame::Receiver(frame) => self.outgoing.hear(worker, &mut self.peer_table, from, frame),
         }
+        false
     }
 
     /// Gives back a left communicator's memory if nothing is unfinished. Returns whether it did.

@@ -52,7 +52,7 @@ use crate::base::{Error, Group, JobConfig, Outcome, Request, Unattended};
 use crate::coll::Invocation;
 use crate::comm::{ActiveComms, Comm, PendingCreate};
 use crate::p2p::{Claim, Pattern, SendMode};
-use crate::worker::{AsyncEvent, Observation, Worker};
+use crate::worker::{AsyncEvent, Guarding, Observation, Worker};
 
 /// The guards that a collective which has started still lacks.
 pub struct DeferredGuards {
@@ -105,8 +105,7 @@ pub struct Engine<F: Fabric> {
     is_draining: bool,
     /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
     unreceived: Option<crate::NearMiss>,
-    /// How many views the last pass took in, and whether it did anything else.
-    views: usize,
+    /// Whether the last pass did more than take in a view.
     has_worked: bool,
     /// Whether any pass has worked since news was last taken, and how many requests had ended by then.
     has_news: bool,
@@ -160,7 +159,6 @@ impl<F: Fabric> Engine<F> {
             finalizing_since: Duration::ZERO,
             is_draining: false,
             unreceived: None,
-            views: 0,
             has_worked: false,
             has_news: false,
             ended: 0,
@@ -201,7 +199,12 @@ impl<F: Fabric> Engine<F> {
             self.reject(comm);
         }
         let signature = Purpose::SetAlgorithm.with(&algorithm);
-        self.after_barrier(comm, |number| signature.numbered(number), Continuation::Choose(comm, algorithm))
+        self.after_barrier(
+            comm,
+            |number| signature.numbered(number),
+            Continuation::Choose(comm, algorithm),
+            Guarding::Off,
+        )
     }
 
     /// The communicator of all but the spares. A spare has none until it is recruited, and then the communicator that
@@ -258,11 +261,55 @@ impl<F: Fabric> Engine<F> {
         signature: Signature,
         invocation: Invocation<F>,
     ) -> Request {
-        let request = self.with_comm(comm, |comm, worker| {
-            comm.call(worker, invocation, |number| signature.numbered(number))
+        self.start_collective(comm, signature, invocation, Guarding::Off).0
+    }
+
+    /// Like [`collective`](Self::collective), with guards if they are asked for.
+    #[inline(always)]
+    pub fn collective_with(
+        &mut self,
+        comm: CommId,
+        invocation: Invocation<F>,
+        guarding: Guarding,
+    ) -> Request {
+        let (request, deferred) = self.start_collective(comm, invocation.signature(), invocation, guarding);
+        if let Some(deferred) = deferred {
+            while self.make_guards(&deferred) {}
+        }
+        request
+    }
+
+    /// Starts a guarded collective. A large one's guards are left to be [made](Self::make_guards) in slices, with progress
+    /// between them. The program's call must not return until they are.
+    #[inline(always)]
+    pub fn collective_guarded_in_slices(
+        &mut self,
+        comm: CommId,
+        invocation: Invocation<F>,
+    ) -> (Request, Option<DeferredGuards>) {
+        self.start_collective(comm, invocation.signature(), invocation, Guarding::On)
+    }
+
+    #[inline(always)]
+    fn start_collective(
+        &mut self,
+        comm: CommId,
+        signature: Signature,
+        invocation: Invocation<F>,
+        guarding: Guarding,
+    ) -> (Request, Option<DeferredGuards>) {
+        let (request, lacks_guards) = self.with_comm(comm, |comm, worker| {
+            comm.call(worker, invocation, |number| signature.numbered(number), guarding)
         });
         self.unmap_stale_lanes();
-        request
+        (request, lacks_guards.then_some(DeferredGuards { comm, request }))
+    }
+
+    /// Makes one slice of deferred guards. Returns whether any are left.
+    #[cold]
+    pub fn make_guards(&mut self, &DeferredGuards { comm, request }: &DeferredGuards) -> bool {
+        self.comms.contains_key(&comm)
+            && self.with_comm(comm, |comm, worker| comm.collectives.make_guards(&mut worker.fabric, request))
     }
 
     /// Closes a communicator because this rank's arguments to a collective were invalid, so that nobody waits for it.
@@ -299,48 +346,28 @@ impl<F: Fabric> Engine<F> {
         data: Buffer<F::Region>,
         mode: SendMode,
     ) -> Request {
+        self.send_with(comm, (to, tag, mode), data, Guarding::Off)
+    }
+
+    /// Like [`send`](Self::send), with a guard if that is asked for.
+    #[inline(always)]
+    pub fn send_with(
+        &mut self,
+        comm: CommId,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Region>,
+        guarding: Guarding,
+    ) -> Request {
         let (request, held) = self.with_comm(
             comm,
             #[inline(always)]
-            |comm, worker| comm.send(worker, (to, tag, mode), data),
+            |comm, worker| comm.send(worker, address, data, guarding),
         );
         // A caller that only ever sends would otherwise not see its credit come back.
         if held {
             self.poll(Sources::Network);
         }
         request
-    }
-
-    /// Lets `start` begin requests. If they are `at_risk` and the program changes the buffer of a send among them before
-    /// it has left, the receive fails. So does a collective whose data it changes before that has been read.
-    #[inline(always)]
-    pub fn guarding<T>(&mut self, at_risk: bool, start: impl FnOnce(&mut Self) -> T) -> T {
-        let (started, deferred) = self.guarding_later(at_risk, start);
-        if let Some(deferred) = deferred {
-            while self.make_guards(&deferred) {}
-        }
-        started
-    }
-
-    /// Like [`guarding`](Self::guarding), but a large collective's guards are left to be [made](Self::make_guards) in
-    /// slices, with progress between them. The program's call must not return until they are.
-    #[inline(always)]
-    pub fn guarding_later<T>(
-        &mut self,
-        at_risk: bool,
-        start: impl FnOnce(&mut Self) -> T,
-    ) -> (T, Option<DeferredGuards>) {
-        self.worker.is_guarding = at_risk;
-        let started = start(self);
-        self.worker.is_guarding = false;
-        (started, self.worker.unguarded.take().map(|(comm, request)| DeferredGuards { comm, request }))
-    }
-
-    /// Makes one slice of deferred guards. Returns whether any are left.
-    #[cold]
-    pub fn make_guards(&mut self, &DeferredGuards { comm, request }: &DeferredGuards) -> bool {
-        self.comms.contains_key(&comm)
-            && self.with_comm(comm, |comm, worker| comm.collectives.make_guards(&mut worker.fabric, request))
     }
 
     /// Starts a receive. `None` is the wildcard.

@@ -11,12 +11,13 @@ use super::Engine;
 use super::create::Continuation;
 use crate::base::Request;
 use crate::comm::{Comm, CommState};
+use crate::worker::Guarding;
 
 impl<F: Fabric> Engine<F> {
     /// Starts making a shadow communicator of `parent`, which ends in [`Outcome::Created`](crate::Outcome::Created).
     pub fn shadow(&mut self, parent: CommId) -> Request {
         let continuation = Continuation::Shadow(self.expect_comm(parent), parent);
-        self.after_barrier(parent, Signature::shadowing, continuation)
+        self.after_barrier(parent, Signature::shadowing, continuation, Guarding::Off)
     }
 
     pub(crate) fn attach(&mut self, shadow: CommId, parent: CommId) {

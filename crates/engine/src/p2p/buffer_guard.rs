@@ -6,7 +6,7 @@
 
 use shoal_wire::{At, Buffer, BufferGuard, Fabric, join_checksums};
 
-use crate::worker::{Payload, Worker};
+use crate::worker::{Landing, Payload, Worker};
 
 /// The checksums so far of a message's head, if it has one, and of the rest. Either may arrive first.
 #[derive(Clone, Copy, Default)]
@@ -29,11 +29,14 @@ impl Sums {
         worker: &mut Worker<F>,
         fragment: Payload<F::Region>,
         to: At<F::Region>,
+        landing: Landing,
     ) {
         let Payload { at, bytes, checksum } = fragment;
         self.rest = match checksum {
             Some(checksum) => {
-                worker.store_payload(at, to, bytes);
+                if landing == Landing::Elsewhere {
+                    worker.copy(at, to, bytes);
+                }
                 join_checksums(self.rest, checksum, bytes)
             }
             None => worker.fabric.copy_and_checksum(self.rest, at, to, bytes, false),

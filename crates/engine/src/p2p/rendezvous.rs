@@ -37,7 +37,7 @@ use crate::base::limits::{
     TENTATIVE_FETCH_PASSES,
 };
 use crate::base::{Error, Outcome, Request};
-use crate::worker::{Payload, PeerTable, Worker};
+use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// The size of all but the last fragment of a message to or from `peer`.
 pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {
@@ -193,6 +193,7 @@ impl<M: Clone> Transfers<M> {
         peer_table: &PeerTable,
         (number, offset, guard): (u64, usize, Option<BufferGuard>),
         fragment: Payload<M>,
+        landing: Landing,
     ) {
         let bytes = fragment.bytes;
         let is_next = |transfer: &Transfer<M>| {
@@ -206,8 +207,9 @@ impl<M: Clone> Transfers<M> {
             worker.release_buffers(transfer.request);
             let to = At(&transfer.buffer.memory, offset);
             match guard {
-                Some(_) => transfer.sums.store(worker, fragment, to),
-                None => worker.store_payload(fragment.at, to, bytes),
+                Some(_) => transfer.sums.store(worker, fragment, to, landing),
+                None if landing == Landing::InPlace => {}
+                None => worker.copy(fragment.at, to, bytes),
             }
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
@@ -285,7 +287,12 @@ impl<M: Clone> Transfers<M> {
         if read {
             transfer.stored_bytes += bytes;
             if is_staged {
-                transfer.sums.store(worker, Payload { at: landing, bytes, checksum: None }, to);
+                transfer.sums.store(
+                    worker,
+                    Payload { at: landing, bytes, checksum: None },
+                    to,
+                    Landing::Elsewhere,
+                );
             } else if transfer.guard.is_some() {
                 transfer.sums.add(&mut worker.fabric, to, bytes);
             }

@@ -17,6 +17,16 @@ use shoal_wire::{At, Buffer, ChecksumJoiner, Fabric, join_checksums};
 use super::Worker;
 use crate::base::limits::GUARDED_BLOCK_BYTES;
 
+/// Whether the program could change a buffer while the request that reads it is pending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guarding {
+    /// It cannot, since it is blocked in the call or the buffer is not its own.
+    Off,
+    /// If it changes a send's buffer before that has left, the receive fails. So does a collective whose data it changes
+    /// before that has been read.
+    On,
+}
+
 const GUARD_BYTES: usize = size_of::<u32>();
 
 /// The checksums of some data's blocks. They do not say where the data lies, so it may move.

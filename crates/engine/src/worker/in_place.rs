@@ -17,21 +17,28 @@ pub(crate) enum Lifetime<'a, M> {
     Request(Request, At<'a, M>),
 }
 
+/// Where the payload of a frame has arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Landing {
+    /// In the fabric's memory or in a copy, from which it must be stored.
+    Elsewhere,
+    /// In the buffer of a [posted receive](Worker::post_receive), where it belongs.
+    InPlace,
+}
+
 pub(crate) struct InPlace<M> {
     /// The held transfers, by [`Transfer::id`], which is the request's serial number and then a count. A receive has
     /// its buffer here.
     transfers: BTreeMap<[u64; 2], Held<M>>,
     /// How many transfers have been started, which is the count of the latest.
     pub started: u64,
-    /// Whether the frame that is being handled has completed a posted receive, so that its payload is where it belongs.
-    pub is_delivering: bool,
 }
 
 type Held<M> = (Transfer, Option<(M, usize)>);
 
 impl<M> Default for InPlace<M> {
     fn default() -> Self {
-        Self { transfers: BTreeMap::new(), started: 0, is_delivering: false }
+        Self { transfers: BTreeMap::new(), started: 0 }
     }
 }
 
@@ -79,14 +86,6 @@ impl<F: Fabric> Worker<F> {
         let transfer = self.in_place.next(request, from);
         if self.fabric.post(transfer, header, to) {
             self.in_place.transfers.insert(transfer.id, (transfer, Some((to.0.clone(), to.1))));
-        }
-    }
-
-    /// Copies the payload of the frame that is being handled, unless that has arrived in place.
-    #[inline]
-    pub fn store_payload(&mut self, payload: At<F::Region>, to: At<F::Region>, bytes: usize) {
-        if !self.in_place.is_delivering {
-            self.copy(payload, to, bytes);
         }
     }
 

@@ -17,15 +17,16 @@ use std::time::Duration;
 
 use shoal_agent::control::SortedIndex;
 use shoal_plan::{Lane, Node, Rank};
-use shoal_wire::{At, CommId, Event, Fabric, Header, Process, RangeSet};
+use shoal_wire::{At, Event, Fabric, Header, Process, RangeSet};
 
+pub use self::buffer_guard::Guarding;
 pub(crate) use self::buffer_guard::{BufferGuards, Excerpt};
 pub(crate) use self::health::{
     Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Health, Joined, Manner,
     Outages, Retraction, Subject,
 };
 use self::in_place::InPlace;
-pub(crate) use self::in_place::Lifetime;
+pub(crate) use self::in_place::{Landing, Lifetime};
 use self::large_lanes::LargeLanes;
 pub use self::observation::Observation;
 pub(crate) use self::peer_table::{FrameCounts, Payload, PeerTable};
@@ -34,7 +35,7 @@ use self::single_copy::SingleCopy;
 pub(crate) use self::single_copy::{Reading, SingleCopyReader};
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::base::limits::{ABSENCE, LONGEST_GAP};
-use crate::base::{Group, JobConfig, Request, Requests};
+use crate::base::{Group, JobConfig, Requests};
 use crate::pacing::Pacing;
 
 /// Something that the process must do whether or not the caller is in the library.
@@ -71,16 +72,10 @@ pub(crate) struct Worker<F: Fabric> {
     pub async_events: VecDeque<AsyncEvent>,
     /// Events for the profiler. `None` unless it is on.
     pub observations: Option<VecDeque<Observation>>,
-    /// Whether the frame that is being handled was a message that no receive waited for.
-    pub has_unexpected_message: bool,
     /// The messages that this process has sent to others and not cancelled.
     pub messages_sent: i64,
     /// Those from others that its receives have matched.
     pub messages_received: i64,
-    /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
-    pub is_guarding: bool,
-    /// The collective that has just started, if its guards have been deferred.
-    pub unguarded: Option<(CommId, Request)>,
     pub pacing: Pacing,
     pub in_place: InPlace<F::Region>,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
@@ -129,11 +124,8 @@ impl<F: Fabric> Worker<F> {
             upcalls: VecDeque::new(),
             async_events: VecDeque::new(),
             observations: None,
-            has_unexpected_message: false,
             messages_sent: 0,
             messages_received: 0,
-            is_guarding: false,
-            unguarded: None,
             pacing: Pacing::default(),
             in_place: InPlace::default(),
             is_seeking_afar: false,

@@ -8,8 +8,8 @@ use std::time::Duration;
 use shoal_engine::JobConfig;
 use shoal_plan::{Lane, Machine, RankMap};
 use shoal_wire::{
-    At, Control, Counter, Event, ExposedBuffer, Header, Memory as _, Process, SharedMemory, Sources,
-    Transport,
+    At, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Memory as _, Process, SharedMemory,
+    Sources, Transport,
 };
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
@@ -170,12 +170,12 @@ impl Transport<Memory> for Post {
         cut_pass_short,
         limit_bulk,
         cut_burst_short,
-        is_stuck,
         note_received,
-        test_links,
-        longest_stall,
-        check_reach
     );
+}
+
+impl LinkHealth for Post {
+    shoal_wire::plain_answers!(is_stuck, check_reach, test_links, longest_stall);
 }
 
 impl Control for Post {

@@ -10,8 +10,8 @@ use shoal_os::{Intent, Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_wire::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, Mapped, Memory, Process, SharedMemory,
-    Sources, Staging, StagingClaim, Transfer, Transport,
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Mapped, Memory, Process,
+    SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
 };
 
 use super::flood::{Flood, Source};
@@ -583,12 +583,23 @@ impl Transport<Region> for RealFabric {
         self.node.cut_burst_short();
     }
 
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.network.note_received(peer, picks);
+    }
+
+    #[inline]
+    fn has_backlog(&self) -> bool {
+        self.node.has_backlog() || self.network.needs_driving()
+    }
+}
+
+impl LinkHealth for RealFabric {
     fn is_stuck(&self, peer: Process) -> bool {
         self.network.is_stuck(peer)
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.network.note_received(peer, picks);
+    fn check_reach(&mut self) {
+        self.network.check_reach();
     }
 
     fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
@@ -597,15 +608,6 @@ impl Transport<Region> for RealFabric {
 
     fn longest_stall(&self) -> Option<(Process, Duration)> {
         self.network.longest_stall()
-    }
-
-    fn check_reach(&mut self) {
-        self.network.check_reach();
-    }
-
-    #[inline]
-    fn has_backlog(&self) -> bool {
-        self.node.has_backlog() || self.network.needs_driving()
     }
 }
 

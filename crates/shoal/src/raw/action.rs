@@ -1,6 +1,6 @@
 //! Operations as data.
 
-use shoal_engine::{Claim, IntercommColl, Invocation, Outcome, SendMode, Subtask};
+use shoal_engine::{Claim, DeferredGuards, Guarding, IntercommColl, Invocation, Outcome, SendMode, Subtask};
 use shoal_os::Region;
 use shoal_plan::{Call, Flow, Rank};
 use shoal_wire::{Buffer, CommId, Signature, Tag};
@@ -91,7 +91,13 @@ pub trait Act: Into<Action> {
     fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind;
 
     /// Hands it to the engine.
-    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request;
+    fn start(self, engine: &mut RealEngine, comm: CommId, guarding: Guarding) -> Request;
+
+    /// Hands it to the engine with guards, and returns any that the caller has yet to make.
+    #[inline(always)]
+    fn start_guarded(self, engine: &mut RealEngine, comm: CommId) -> (Request, Option<DeferredGuards>) {
+        (self.start(engine, comm, Guarding::On), None)
+    }
 
     /// Carries it out.
     #[inline(always)]
@@ -146,26 +152,38 @@ impl Act for Action {
         }
     }
 
+    #[inline(always)]
+    fn start_guarded(self, engine: &mut RealEngine, comm: CommId) -> (Request, Option<DeferredGuards>) {
+        let Self::Collective { call, input, output, operator } = self else {
+            return (self.start(engine, comm, Guarding::On), None);
+        };
+        let (request, deferred) =
+            engine.collective_guarded_in_slices(comm, invocation(call, input, output, operator));
+        (Request(Some(request)), deferred)
+    }
+
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
+    fn start(self, engine: &mut RealEngine, comm: CommId, guarding: Guarding) -> Request {
         Request(Some(match self {
             Self::Nothing => return Request(engine.refuse_if_revoked(comm)),
             Self::Collective { call, input, output, operator } => {
-                engine.collective(comm, invocation(call, input, output, operator))
+                engine.collective_with(comm, invocation(call, input, output, operator), guarding)
             }
             Self::Send { to, tag, data, mode } => {
-                return Sending { to, tag, data, mode }.start(engine, comm);
+                return Sending { to, tag, data, mode }.start(engine, comm, guarding);
             }
-            Self::Receive { from, tag, space } => return Receiving { from, tag, space }.start(engine, comm),
+            Self::Receive { from, tag, space } => {
+                return Receiving { from, tag, space }.start(engine, comm, guarding);
+            }
             Self::ReceiveClaimed { claim, space } => engine.receive_claimed(comm, claim, whole(space)),
             Self::Watch(buffer, requests) => {
                 engine.watch(buffer, requests.into_iter().filter_map(|each| each.0).collect())
             }
-            Self::Pair(pair) => start_pair(engine, comm, *pair),
-            Self::Exchange(trade, transfers) => start_exchange(engine, comm, trade, *transfers),
-            Self::Cross(call) => start_intercomm_coll(engine, comm, *call),
-            Self::Duplicate => engine.duplicate(comm),
+            Self::Pair(pair) => start_pair(engine, comm, *pair, guarding),
+            Self::Exchange(trade, transfers) => start_exchange(engine, comm, trade, *transfers, guarding),
+            Self::Cross(call) => start_intercomm_coll(engine, comm, *call, guarding),
+            Self::Duplicate => engine.duplicate_as(comm, Signature::duplication(0), guarding),
             Self::Agree { flags } => engine.agree(comm, flags),
             Self::Shrink => engine.shrink(comm),
             Self::Rebuild => engine.rebuild(comm),
@@ -227,8 +245,13 @@ fn with_code(operator: Operator) -> (Operator, u16) {
 }
 
 #[inline(never)]
-fn start_pair(engine: &mut RealEngine, comm: CommId, [send, receive]: [Action; 2]) -> shoal_engine::Request {
-    let [receive, send] = [receive, send].map(|action| action.start(engine, comm).0);
+fn start_pair(
+    engine: &mut RealEngine,
+    comm: CommId,
+    [send, receive]: [Action; 2],
+    guarding: Guarding,
+) -> shoal_engine::Request {
+    let [receive, send] = [receive, send].map(|action| action.start(engine, comm, guarding).0);
     engine.pair(comm, send, receive)
 }
 
@@ -238,6 +261,7 @@ fn start_exchange(
     comm: CommId,
     trade: Trade,
     [mut sends, receives]: [Vec<Transfer>; 2],
+    guarding: Guarding,
 ) -> shoal_engine::Request {
     if Region::any_may_overlap(sends.iter().map(|it| &it.region), receives.iter().map(|it| &it.region)) {
         for send in &mut sends {
@@ -246,7 +270,7 @@ fn start_exchange(
     }
     let leg = |Transfer { peer, label, region }| Subtask { peer, label, buffer: whole(region) };
     let [sends, receives] = [sends, receives].map(|transfers| transfers.into_iter().map(leg).collect());
-    engine.exchange(comm, trade as u8, sends, receives)
+    engine.exchange(comm, trade as u8, sends, receives, guarding)
 }
 
 #[inline(never)]
@@ -254,10 +278,11 @@ fn start_intercomm_coll(
     engine: &mut RealEngine,
     comm: CommId,
     (intercomm_coll, [mut input, output], operator): (IntercommColl, [Region; 2], Option<Operator>),
+    guarding: Guarding,
 ) -> shoal_engine::Request {
     set_apart(&mut input, &output);
     let operator = operator.map(|operator| (operator::reduction(&operator), with_code(operator)));
-    engine.cross(comm, intercomm_coll, [input, output].map(whole), operator)
+    engine.cross(comm, intercomm_coll, [input, output].map(whole), operator, guarding)
 }
 
 impl Request {

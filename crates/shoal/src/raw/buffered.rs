@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::SendMode;
+use shoal_engine::{Guarding, SendMode};
 use shoal_os::Region;
 use shoal_plan::Rank;
 use shoal_wire::Tag;
@@ -64,7 +64,7 @@ impl SendBuffer {
         }
         let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Buffered };
         comm.runtime.with(|engine| {
-            let send = send.start(engine, comm.comm);
+            let send = send.start(engine, comm.comm, Guarding::Off);
             if let Some(result) = send.take(engine) {
                 return result.map(|_| true);
             }

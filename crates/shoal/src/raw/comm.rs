@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, Group, Invocation, Outcome};
+use shoal_engine::{Claim, Group, Guarding, Invocation, Outcome};
 use shoal_os::{Element, Operation};
 use shoal_plan::{Call, Collective, Rank};
 use shoal_wire::{CommId, Envelope, Purpose, Signature, Tag};
@@ -99,11 +99,7 @@ impl Comm {
     pub(super) fn start_and_wait(&self, action: impl Act) -> Result<Outcome> {
         let mut locked = self.runtime.lock_engine();
         let visit = locked.enter(self.comm, action.call_kind(&locked, self.comm));
-        let request = locked.guarding(
-            may_outlast_main(),
-            #[inline(always)]
-            |engine| action.start(engine, self.comm),
-        );
+        let request = action.start(&mut locked, self.comm, guarding_while_blocked());
         locked.finish(visit, |engine| request.insist(engine))
     }
 
@@ -125,11 +121,7 @@ impl Comm {
     pub fn start(&self, action: impl Act) -> Request {
         let mut locked = self.runtime.lock_engine();
         locked.note(self.comm, action.call_kind(&locked, self.comm));
-        let (request, deferred) = locked.guarding_later(
-            true,
-            #[inline(always)]
-            |engine| action.start(engine, self.comm),
-        );
+        let (request, deferred) = action.start_guarded(&mut locked, self.comm);
         locked.end();
         if let Some(deferred) = deferred {
             while self.runtime.poll(|engine| engine.make_guards(&deferred)) {}
@@ -142,8 +134,8 @@ impl Comm {
     pub fn exchange(&self, send: impl Act, receive: impl Act) -> Result<Outcome> {
         let mut locked = self.runtime.lock_engine();
         let visit = locked.enter(self.comm, call_kind_of_pair(&send, &receive, &locked, self.comm));
-        let receive = receive.start(&mut locked, self.comm);
-        let mut send = locked.guarding(may_outlast_main(), |engine| send.start(engine, self.comm));
+        let receive = receive.start(&mut locked, self.comm, Guarding::Off);
+        let mut send = send.start(&mut locked, self.comm, guarding_while_blocked());
         let (mut sent, mut received) = (None, None);
         locked.finish(visit, |engine| {
             if sent.is_none() {
@@ -338,7 +330,12 @@ fn guarded_collective(
     comm: CommId,
     invocation: Invocation<RealFabric>,
 ) -> shoal_engine::Request {
-    engine.guarding(true, |engine| engine.collective(comm, invocation))
+    engine.collective_with(comm, invocation, Guarding::On)
+}
+
+#[inline(always)]
+fn guarding_while_blocked() -> Guarding {
+    if may_outlast_main() { Guarding::On } else { Guarding::Off }
 }
 
 /// An allreduce that adds up `count` numbers of 64 bits.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{Group, Missed, Outcome, PartialPeerComm, PeerComm};
+use shoal_engine::{Group, Guarding, Missed, Outcome, PartialPeerComm, PeerComm};
 use shoal_plan::{Rank, RankMap};
 use shoal_wire::{CommId, Process, Purpose, Signature, Tag, hash};
 
@@ -99,7 +99,9 @@ impl Comm {
 
     /// Makes a communicator with the same members, for the call with this signature.
     pub fn duplicate_as(&self, signature: Signature) -> Result<Self> {
-        Ok(self.adopt(self.run_as(signature, |engine| engine.duplicate_as(self.comm, signature))?))
+        Ok(self.adopt(
+            self.run_as(signature, |engine| engine.duplicate_as(self.comm, signature, Guarding::Off))?,
+        ))
     }
 
     /// Makes the duplicate that a window or a file keeps to itself. Revoking this communicator revokes that one too.

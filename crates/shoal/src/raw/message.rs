@@ -3,7 +3,7 @@
 //! An [`Action`] is too large for registers, so it is copied from call to call and matched on at each. That was a fifth
 //! of a short message's instructions. A caller that knows what it has passes one of these instead.
 
-use shoal_engine::SendMode;
+use shoal_engine::{Guarding, SendMode};
 use shoal_os::Region;
 use shoal_plan::Rank;
 use shoal_wire::{CommId, Tag};
@@ -45,12 +45,12 @@ impl Act for Sending {
     }
 
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
+    fn start(self, engine: &mut RealEngine, comm: CommId, guarding: Guarding) -> Request {
         let data = whole(self.data);
         if self.mode == SendMode::Standard && engine.try_send(comm, self.to, self.tag, &data) {
             return Request::DONE;
         }
-        Request(Some(engine.send(comm, self.to, self.tag, data, self.mode)))
+        Request(Some(engine.send_with(comm, (self.to, self.tag, self.mode), data, guarding)))
     }
 }
 
@@ -61,7 +61,7 @@ impl Act for Receiving {
     }
 
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
+    fn start(self, engine: &mut RealEngine, comm: CommId, _: Guarding) -> Request {
         Request(Some(engine.receive(comm, self.from, self.tag, whole(self.space))))
     }
 }

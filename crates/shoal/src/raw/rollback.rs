@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use shoal_engine::Backlog;
+use shoal_engine::{Backlog, Guarding};
 
 use super::{Act, Action, Comm, Job, Request, Result};
 use crate::progress::Runtime;
@@ -122,7 +122,7 @@ impl Comm {
     pub(crate) fn start_on_own_memory(&self, action: Action) -> Request {
         let mut locked = self.runtime.lock_engine();
         locked.note(self.comm, action.call_kind(&locked, self.comm));
-        let request = action.start(&mut locked, self.comm);
+        let request = action.start(&mut locked, self.comm, Guarding::Off);
         locked.end();
         request
     }

@@ -48,8 +48,8 @@ use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
 use shoal_transport::channel::{self, Arrival};
 use shoal_transport::link::Span;
 use shoal_wire::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, Process, SharedMemory, Sources, Staging,
-    StagingClaim, Transfer, Transport,
+    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process, SharedMemory,
+    Sources, Staging, StagingClaim, Transfer, Transport,
 };
 pub use world::{Damage, OUTAGE_DEADLINE};
 use world::{Happening, SharedSegment};
@@ -580,12 +580,24 @@ impl Transport<Memory> for Port {
         Some(event)
     }
 
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.channels.note_received(peer, picks);
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.world.borrow().hosts[self.me].backlogged.is_empty() || self.channels.has_backlog()
+    }
+
+    shoal_wire::plain_answers!(takes_zero_copy);
+}
+
+impl LinkHealth for Port {
     fn is_stuck(&self, peer: Process) -> bool {
         self.channels.is_stuck(peer)
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.channels.note_received(peer, picks);
+    fn check_reach(&mut self) {
+        self.channels.check_reach();
     }
 
     fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
@@ -595,16 +607,6 @@ impl Transport<Memory> for Port {
     fn longest_stall(&self) -> Option<(Process, Duration)> {
         self.channels.longest_stall()
     }
-
-    fn check_reach(&mut self) {
-        self.channels.check_reach();
-    }
-
-    fn has_backlog(&self) -> bool {
-        !self.world.borrow().hosts[self.me].backlogged.is_empty() || self.channels.has_backlog()
-    }
-
-    shoal_wire::plain_answers!(takes_zero_copy);
 }
 
 impl Control for Port {

@@ -1,6 +1,6 @@
 //! The workload's acts that fill the engine's tables: floods of messages, crowds of groups, and exchanges of every kind.
 
-use shoal_engine::{Engine, Outcome, SendMode, Subtask};
+use shoal_engine::{Engine, Guarding, Outcome, SendMode, Subtask};
 use shoal_plan::{Call, Rank};
 use shoal_wire::{Buffer, CommId, Tag};
 
@@ -24,7 +24,7 @@ impl Application<'_> {
         let (request, send) = self.caller.with(|engine| match means {
             Means::Neighbourhood { kind } => {
                 let legs = |peer, buffer| vec![Subtask { peer, label: 0, buffer }];
-                (engine.exchange(comm, kind, legs(to, input), legs(from, output)), None)
+                (engine.exchange(comm, kind, legs(to, input), legs(from, output), Guarding::Off), None)
             }
             Means::Pair => {
                 let receive = engine.receive(comm, Some(from), Some(FIRST_TAG), output);

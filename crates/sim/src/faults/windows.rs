@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shoal_engine::{Error, Sequel, Server};
+use shoal_engine::{Error, Guarding, Sequel, Server};
 use shoal_plan::{Call, Rank};
 use shoal_wire::{At, Buffer, Process};
 
@@ -147,7 +147,9 @@ impl Application<'_> {
                 Verb::LongGet => (Vec::new(), Sequel::Reply(space)),
             };
             let head = [verb as usize, offset, bytes].map(usize::to_le_bytes);
-            self.caller.with(|engine| engine.command(comm, to, &[head.as_flattened()], &operands, sequel));
+            self.caller.with(|engine| {
+                engine.command(comm, to, &[head.as_flattened()], &operands, sequel, Guarding::Off)
+            });
             (input, output)
         };
         let buffers: Vec<_> = epoch.accesses.iter().enumerate().map(start).collect();

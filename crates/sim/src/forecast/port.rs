@@ -9,8 +9,8 @@ use fastrand::Rng;
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
 use shoal_wire::{
-    At, Control, Counter, Event, ExposedBuffer, HEADER_BYTES, Header, Process, SharedMemory, Sources,
-    Transport,
+    At, Control, Counter, Event, ExposedBuffer, HEADER_BYTES, Header, LinkHealth, Process, SharedMemory,
+    Sources, Transport,
 };
 
 use super::hardware::{
@@ -308,12 +308,12 @@ impl Transport<Memory> for Port {
         cancel,
         cut_pass_short,
         cut_burst_short,
-        is_stuck,
         note_received,
-        test_links,
-        longest_stall,
-        check_reach
     );
+}
+
+impl LinkHealth for Port {
+    shoal_wire::plain_answers!(is_stuck, check_reach, test_links, longest_stall);
 }
 
 impl Control for Port {

@@ -20,6 +20,14 @@ use super::record::PREFIX_BYTES;
 use super::{Channels, Route};
 use crate::link::{Clock, Link, Span};
 
+/// When a frame that is being sent goes to the socket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writing {
+    Now,
+    /// With those that follow it, when the channel is next flushed.
+    Later,
+}
+
 /// The short messages that have been sent in a row on one channel.
 #[derive(Default)]
 pub(super) struct Burst {
@@ -117,9 +125,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.burst.kept_bytes = 0;
         }
         let kept = self.update(route, |channel, cx| {
-            cx.is_coalescing = true;
-            channel.send(cx, header, payload, None);
-            cx.is_coalescing = false;
+            channel.send(cx, header, payload, None, Writing::Later);
             if is_enough {
                 channel.flush(cx);
             }

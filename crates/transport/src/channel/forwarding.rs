@@ -26,6 +26,7 @@ use shoal_wire::{CommId, Header, Process};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;
+use super::flood::Writing;
 use super::limits::{
     BURST_CHANNELS, ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES,
     FORWARDED_BYTES, GATEWAY_TIMEOUT, GATEWAYS, LISTED_ACKS, PROMISING_VISITS, REGULAR_VISITS,
@@ -234,10 +235,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if cx.store.envelope_bytes <= ENVELOPES_BYTES || channel.outbox.bytes <= FORWARDED_BYTES {
                 // An answer will come back by the same channel.
                 channel.expects_envelopes |= is_passing;
-                (channel.must_connect, cx.is_coalescing) = (true, true);
+                channel.must_connect = true;
                 channel.outbox.ask_after(ENVELOPE_ACK_BYTES);
-                channel.send(cx, header, envelope, None);
-                cx.is_coalescing = false;
+                channel.send(cx, header, envelope, None, Writing::Later);
             }
         });
         if !self.forwarding.unwritten.contains(&route) {

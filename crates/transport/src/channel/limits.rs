@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use shoal_agent::SILENCE_FOUND;
 pub use shoal_wire::limits::LINK_TIMEOUT;
+use shoal_wire::limits::{BEAT, ERROR_DEADLINE, end_before};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -464,3 +466,16 @@ impl Caps {
         self.connections.div_ceil(8)
     }
 }
+
+// The timeouts must leave room within the promises. The time that packets take comes on top.
+const _: () = {
+    // No path carries a channel's frames, and the last had reached the peer's kernel.
+    assert!(end_before(ERROR_DEADLINE, &[PROBE_INTERVAL, LINK_TIMEOUT, TICK]));
+    // No path leads to a peer that still computes.
+    assert!(end_before(ERROR_DEADLINE, &[TEST_PERIOD, LINK_TIMEOUT, BEAT, BEAT]));
+    // A node passes heartbeats but no data. The checks that follow a failed one begin two ticks apart.
+    assert!(end_before(
+        ERROR_DEADLINE,
+        &[CHECK_PERIOD, TICK.saturating_mul(2 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
+    ));
+};

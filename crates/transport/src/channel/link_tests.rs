@@ -157,7 +157,7 @@ impl LinkTests {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// See [`Transport::test_links`](shoal_wire::Transport::test_links).
+    /// See [`LinkHealth::test_links`](shoal_wire::LinkHealth::test_links).
     pub fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
         let (now, LinkTests { awaited, looked_at, void_trials, without_socket }) =
             (self.cx.clock.now(), std::mem::take(&mut self.link_tests));

@@ -54,7 +54,7 @@ use self::datagram::Cipher;
 pub(crate) use self::datagram::job_tag;
 use self::deframer::{Pool, Record};
 use self::detours::Detours;
-use self::flood::{Burst, Intake};
+use self::flood::{Burst, Intake, Writing};
 use self::forwarding::Forwarding;
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
@@ -153,8 +153,6 @@ struct Context<L, C> {
     uses: u64,
     /// Whether a connect has found no file free, and the table has yet to hear of it.
     lacks_files: bool,
-    /// Whether the frame that is being sent is to wait for a [later write](flood).
-    is_coalescing: bool,
     loss_clock: LossClock,
     losses: Losses,
     cipher: Cipher,
@@ -310,7 +308,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 running,
                 uses,
                 lacks_files: false,
-                is_coalescing: false,
             },
             channels: FxHashMap::default(),
             summaries: Default::default(),
@@ -364,8 +361,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         payload: Span,
         source: Option<(Transfer, At<Region>)>,
     ) -> bool {
-        let send =
-            |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload, source);
+        let send = |channel: &mut Channel<_>, cx: &mut Context<L, C>| {
+            channel.send(cx, header, payload, source, Writing::Now)
+        };
         let mut is_kept = self.update(route, send);
         if is_kept.is_none() && !self.forgotten.get(route.peer) {
             self.open(route);
@@ -402,7 +400,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.has_backlog() || self.cx.link.is_sending()
     }
 
-    /// See [`Transport::is_stuck`](shoal_wire::Transport::is_stuck).
+    /// See [`LinkHealth::is_stuck`](shoal_wire::LinkHealth::is_stuck).
     pub fn is_stuck(&self, peer: Process) -> bool {
         let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
         channels.any(|channel| {
@@ -412,7 +410,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         })
     }
 
-    /// See [`Transport::longest_stall`](shoal_wire::Transport::longest_stall).
+    /// See [`LinkHealth::longest_stall`](shoal_wire::LinkHealth::longest_stall).
     pub fn longest_stall(&self) -> Option<(Process, Duration)> {
         let is_in_doubt = |it: &Channel<_>| {
             it.watchdog.doubts_path()

@@ -11,6 +11,7 @@ use zerocopy::IntoBytes;
 use super::connect_limit::Ticket;
 use super::connection::Connection;
 use super::deframer::{End, Record};
+use super::flood::Writing;
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, CONNECTS, EVICTION_TIMEOUT, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
@@ -180,6 +181,7 @@ impl<S> Channel<S> {
         header: &Header,
         payload: Span,
         source: Option<(Transfer, At<Region>)>,
+        writing: Writing,
     ) -> bool {
         let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
@@ -187,7 +189,7 @@ impl<S> Channel<S> {
             self.watchdog = Watchdog::default();
         }
         self.mark_used(&mut cx.uses);
-        if self.try_datagram(cx, flags, header, payload) {
+        if self.try_datagram(cx, flags, header, payload, writing) {
             self.start_loss_timer(cx);
             return false;
         }
@@ -199,7 +201,7 @@ impl<S> Channel<S> {
         let Some(open) = self
             .connection
             .as_mut()
-            .filter(|open| !cx.is_coalescing && !open.has_unwritten_frames(&self.outbox))
+            .filter(|open| writing == Writing::Now && !open.has_unwritten_frames(&self.outbox))
         else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
             return false;

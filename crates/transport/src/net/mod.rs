@@ -8,7 +8,7 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use shoal_os::Region;
-use shoal_wire::Transport;
+use shoal_wire::{LinkHealth, Transport};
 
 pub use self::tcp::NetworkSetup;
 pub use crate::channel::Losses;
@@ -17,7 +17,7 @@ pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 pub use crate::tcp::listeners;
 
 /// A [`Transport`] between nodes, with what a real process needs in order to sleep on it and to close it.
-pub trait Network: Transport<Region> + Send {
+pub trait Network: Transport<Region> + LinkHealth + Send {
     /// Readable whenever `gather` would find anything. Wait on it with `poll`: inside another epoll set it
     /// would slow every packet, even while nobody waits.
     fn any_work(&self) -> BorrowedFd<'_>;

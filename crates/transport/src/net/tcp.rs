@@ -13,7 +13,7 @@ use shoal_os::Region;
 use shoal_os::descriptor::{await_input, limit_with_room};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
-use shoal_wire::{At, BrokenLink, Event, Header, Process, Sources, Transfer, Transport};
+use shoal_wire::{At, BrokenLink, Event, Header, LinkHealth, Process, Sources, Transfer, Transport};
 
 use super::{Endpoint, Losses, Network, accept_queues};
 use crate::channel::limits::{Caps, TICK};
@@ -167,12 +167,18 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.has_backlog()
     }
 
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.channels.note_received(peer, picks);
+    }
+}
+
+impl<L: Link> LinkHealth for ChannelNetwork<L> {
     fn is_stuck(&self, peer: Process) -> bool {
         self.channels.is_stuck(peer)
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.channels.note_received(peer, picks);
+    fn check_reach(&mut self) {
+        self.channels.check_reach();
     }
 
     fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink> {
@@ -181,10 +187,6 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
 
     fn longest_stall(&self) -> Option<(Process, Duration)> {
         self.channels.longest_stall()
-    }
-
-    fn check_reach(&mut self) {
-        self.channels.check_reach();
     }
 }
 

@@ -1,7 +1,5 @@
 //! Frames between processes.
 
-use std::time::Duration;
-
 use shoal_plan::Lane;
 
 use super::At;
@@ -49,15 +47,6 @@ pub enum Event<M> {
     },
     /// The node's agent has published a new view. Any [`Sources`] find it.
     View(Vec<u8>),
-}
-
-/// A link that has failed its [tests](Transport::test_links).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BrokenLink {
-    /// The process to which no path leads.
-    pub peer: Process,
-    /// Whether data does get through, but damaged.
-    pub is_damaged: bool,
 }
 
 /// Names a send or a posted receive whose buffer the transport holds.
@@ -109,16 +98,6 @@ pub trait Transport<M> {
     fn cut_burst_short(&mut self);
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
-    /// Whether data for `peer` has made no progress for a second or more, and so may never arrive.
-    fn is_stuck(&self, peer: Process) -> bool;
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
-    /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot
-    /// falls silent. It is called at each beat while this process waits or is waited for.
-    fn check_reach(&mut self);
-    /// Tests the links to `peers`, which stalled waits need though no data may be crossing them. Returns those that no path has
-    /// served for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT). It is called at each beat, and forgets the peers that are left out.
-    fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink>;
-    /// Of the links that are on their way to being reported as broken, the one that has been stuck longest, and for how long.
-    fn longest_stall(&self) -> Option<(Process, Duration)>;
 }

@@ -6,7 +6,9 @@ use crate::Signature;
 /// A flag in the last word of [`CollFrame::Data`].
 pub(super) const ZERO_COPY: u64 = 1 << 63;
 
+/// The frames of collectives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum CollFrame {
     /// The next part of a plan's `Send`, of which `left_bytes` had yet to go.
     Data { signature: Signature, tag: u8, left_bytes: usize, is_zero_copy: bool },

@@ -2,7 +2,9 @@
 
 use super::Encoded;
 
+/// The frames of failure handling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum FaultFrame {
     /// A stall query for which the agents have no room, or the news that it holds no longer.
     StallQuery { holds: bool },

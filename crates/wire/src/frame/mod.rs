@@ -36,6 +36,7 @@ pub struct Header {
 }
 
 impl Header {
+    /// A header without checksums.
     #[inline(always)]
     pub fn new(comm: CommId, frame: Frame, length: usize, sequence: u32) -> Self {
         let (kind, words) = frame.encode();
@@ -170,6 +171,7 @@ impl Header {
         Self { payload_checksum, ..changed }.with_checksum()
     }
 
+    /// The header as it leaves the node.
     pub fn with_checksum(self) -> Self {
         Self { header_checksum: checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]), ..self }
     }
@@ -178,12 +180,15 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frame {
+    /// Of a collective.
     Coll(CollFrame),
     /// Point to point: from a message's sender.
     Sender(FromSender),
     /// Point to point: from its receiver.
     Receiver(FromReceiver),
+    /// Of failure handling.
     Fault(FaultFrame),
+    /// Of a one-sided call.
     Rma(RmaFrame),
 }
 
@@ -199,11 +204,13 @@ const FAULT: u8 = 4 * KINDS;
 const RMA: u8 = 5 * KINDS;
 
 impl Frame {
+    /// Whether it is from either end of a message.
     #[inline(always)]
     pub fn is_point_to_point(self) -> bool {
         matches!(self, Self::Sender(_) | Self::Receiver(_))
     }
 
+    /// The frame's kind, and the header's words.
     #[inline(always)]
     pub fn encode(self) -> Encoded {
         let (first, (kind, words)) = match self {
@@ -217,6 +224,7 @@ impl Frame {
         (first + kind, words)
     }
 
+    /// `None` for a kind that does not exist.
     #[inline(always)]
     pub fn decode(header: &Header) -> Option<Self> {
         let kind = (header.kind_and_length >> 24) as u8;

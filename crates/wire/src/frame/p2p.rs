@@ -5,6 +5,7 @@ use crate::{BufferGuard, ExposedBuffer, Tag, matched_part};
 
 /// The frames that a message's sender sends. Messages are numbered from 0 for each communicator, sender and receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum FromSender {
     /// A whole message. Credit for messages in the other direction may ride on it.
     Eager { number: u64, tag: Tag, credit_bytes: usize },
@@ -30,7 +31,9 @@ pub enum FromSender {
     Prefetched { number: u64 },
 }
 
+/// The frames that a message's receiver sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum FromReceiver {
     /// `bytes` more may be sent eagerly, out of an allowance that is now `allowance_bytes`.
     Credit { bytes: usize, allowance_bytes: usize },

@@ -25,7 +25,7 @@ pub use self::polling::WindowUse;
 use super::Comm;
 use crate::base::Request;
 use crate::p2p::{Pattern, SendMode};
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 /// What carries out commands on a process's part of a window. `M` is a [handle to memory](shoal_wire::Memory::Region).
 pub trait Server<M>: Send {
@@ -130,11 +130,12 @@ impl<F: Fabric> Comm<F> {
         to: Rank,
         message: WindowMessage,
         data: Buffer<F::Region>,
+        guarding: Guarding,
     ) -> Option<Request> {
         if self.try_send(worker, to, message as Tag, &data) {
             return None;
         }
-        let (send, _) = self.send(worker, (to, message as Tag, SendMode::Standard), data);
+        let (send, _) = self.send(worker, (to, message as Tag, SendMode::Standard), data, guarding);
         worker.requests.detach(send, None);
         Some(send)
     }

@@ -9,7 +9,7 @@ use super::{Window, WindowMessage, empty};
 use crate::base::limits::BATCH_BYTES;
 use crate::base::{Request, Requests};
 use crate::comm::Comm;
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 /// What follows a command.
 pub enum Sequel<M> {
@@ -87,6 +87,7 @@ impl<F: Fabric> Comm<F> {
         target: Rank,
         batch: Buffer<F::Region>,
         sequel: Sequel<F::Region>,
+        guarding: Guarding,
     ) {
         let parts = match sequel {
             Sequel::Nothing => {
@@ -101,7 +102,7 @@ impl<F: Fabric> Comm<F> {
             }
             Sequel::Data(data) => {
                 self.send_batch(worker, target, batch, RmaFrame::BatchBeforeData);
-                let send = self.send_for_window(worker, target, WindowMessage::Data, data);
+                let send = self.send_for_window(worker, target, WindowMessage::Data, data, guarding);
                 [send, Some(self.receive_for_window(worker, target, WindowMessage::Stored, empty(worker)))]
             }
         };

@@ -5,7 +5,7 @@ use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame};
 
 use super::{WindowMessage, empty};
 use crate::comm::Comm;
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 impl<F: Fabric> Comm<F> {
     #[inline(never)]
@@ -37,7 +37,7 @@ impl<F: Fabric> Comm<F> {
                 self.close(worker, self.peer_table.blame(from, Cause::OutsideWindow));
             }
             (Some(result), RmaFrame::BatchForReply) => {
-                self.send_for_window(worker, from, WindowMessage::Reply, result);
+                self.send_for_window(worker, from, WindowMessage::Reply, result, Guarding::Off);
             }
             (Some(space), RmaFrame::BatchBeforeData) => {
                 let receive = self.receive(worker, WindowMessage::Data.sent_by(from), space);
@@ -89,7 +89,13 @@ impl<F: Fabric> Comm<F> {
         let has_moved = !ended.is_empty();
         for (origin, result) in ended {
             match result {
-                Ok(_) => drop(self.send_for_window(worker, origin, WindowMessage::Stored, empty(worker))),
+                Ok(_) => drop(self.send_for_window(
+                    worker,
+                    origin,
+                    WindowMessage::Stored,
+                    empty(worker),
+                    Guarding::Off,
+                )),
                 // Any other error has closed the communicator already.
                 Err(_) => self.close(worker, self.peer_table.blame(origin, Cause::ChangedPut)),
             }

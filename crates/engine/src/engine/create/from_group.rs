@@ -35,7 +35,7 @@ use crate::comm::PendingCreate;
 use crate::engine::Engine;
 use crate::engine::task::{Ending, StallDeadline, Work, control_message};
 use crate::p2p::SendMode;
-use crate::worker::{CreateQuestion, Retraction, Worker};
+use crate::worker::{CreateQuestion, Guarding, Retraction, Worker};
 
 pub(crate) const CALL: &str = "making a group";
 
@@ -427,8 +427,8 @@ impl<M: Clone> CreateFromGroup<M> {
                 (rank, self.address.control_message_tag(), SendMode::Standard),
                 control_message::of(engine, &news),
             );
-            let (send, _) =
-                engine.with_comm(parent, |comm, worker| comm.send(worker, address, control_message));
+            let (send, _) = engine
+                .with_comm(parent, |comm, worker| comm.send(worker, address, control_message, Guarding::Off));
             engine.detach(send);
         }
     }

@@ -24,7 +24,7 @@ use crate::comm::PendingCreate;
 use crate::engine::Engine;
 use crate::engine::task::{Ending, StallDeadline, Work, control_message};
 use crate::p2p::SendMode;
-use crate::worker::CreateQuestion;
+use crate::worker::{CreateQuestion, Guarding};
 
 const CALL: &str = "joining two groups";
 
@@ -111,9 +111,9 @@ impl<F: Fabric> Engine<F> {
         let (signature, output) = (Signature::new(0, &call, 0), Some(control_message.memory.clone()));
         let invocation = Invocation { call, input: None, output, operator: None };
         let [barrier, broadcast] = self.with_comm(comm, |comm, worker| {
-            let barrier =
-                comm.call(worker, Invocation::barrier(), |number| Signature::connection(number, leader));
-            [barrier, comm.enqueue(worker, invocation, |number| signature.numbered(number), true)]
+            let sign = |number| Signature::connection(number, leader);
+            let (barrier, _) = comm.call(worker, Invocation::barrier(), sign, Guarding::Off);
+            [barrier, comm.hold(worker, invocation, |number| signature.numbered(number), Guarding::Off)]
         });
         let receive = peer_comm.map(|peer_comm| peer_comm.listen(self, &theirs));
         let (phase, deadline) =
@@ -322,7 +322,8 @@ impl PeerComm {
             (self.peer, self.address().control_message_tag(), SendMode::Standard),
             control_message::of(engine, &news),
         );
-        engine.with_comm(self.comm, |comm, worker| comm.send(worker, address, control_message).0)
+        engine
+            .with_comm(self.comm, |comm, worker| comm.send(worker, address, control_message, Guarding::Off).0)
     }
 
     /// What the other leader has said, given how the receive of its control message has ended.

@@ -21,6 +21,7 @@ use crate::base::{Error, ErrorKind, Group, Outcome, Request};
 use crate::engine::Engine;
 use crate::engine::task::control_message;
 use crate::p2p::{Pattern, SendMode};
+use crate::worker::Guarding;
 
 /// Which call a control message belongs to. Only those of a from-group creation go by the job's communicator.
 #[derive(Clone, Copy, PartialEq)]
@@ -256,7 +257,15 @@ impl<F: Fabric> Engine<F> {
         let (pattern, empty) = (address.pattern(to), control_message::blank(self, 0));
         let (receive, (send, _)) = self.with_comm(address.comm, |comm, worker| {
             let receive = comm.receive(worker, pattern, empty.clone());
-            (receive, comm.send(worker, (to, address.control_message_tag(), SendMode::Standard), empty))
+            (
+                receive,
+                comm.send(
+                    worker,
+                    (to, address.control_message_tag(), SendMode::Standard),
+                    empty,
+                    Guarding::Off,
+                ),
+            )
         });
         self.detach(send);
         self.detach(receive);

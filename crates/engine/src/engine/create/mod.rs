@@ -33,7 +33,7 @@ use crate::base::limits::RETIRED_COMMS;
 use crate::base::{Error, Group, Outcome, Request};
 use crate::coll::Invocation;
 use crate::comm::{Comm, CommState, PendingCreate};
-use crate::worker::PeerTable;
+use crate::worker::{Guarding, PeerTable};
 
 /// A context id is a process's number, and below it a count of this many bits.
 const CONTEXT_COUNT_BITS: u32 = 40;
@@ -69,20 +69,21 @@ impl Expected {
 impl<F: Fabric> Engine<F> {
     /// Starts making a communicator with the same members, which ends in [`Outcome::Created`].
     pub fn duplicate(&mut self, comm: CommId) -> Request {
-        self.duplicate_as(comm, Signature::duplication(0))
+        self.duplicate_as(comm, Signature::duplication(0), Guarding::Off)
     }
 
-    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](shoal_wire::Purpose)'s signature.
-    pub fn duplicate_as(&mut self, comm: CommId, signature: Signature) -> Request {
+    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](shoal_wire::Purpose)'s signature. The call has no
+    /// data, but only with `guarding` does it go on when the process exits.
+    pub fn duplicate_as(&mut self, comm: CommId, signature: Signature, guarding: Guarding) -> Request {
         let continuation = Continuation::Duplicate(self.expect_comm(comm), self.group(comm).clone());
-        self.after_barrier(comm, |number| signature.numbered(number), continuation)
+        self.after_barrier(comm, |number| signature.numbered(number), continuation, guarding)
     }
 
     /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either
     /// communicator.
     pub fn decline_duplicate(&mut self, comm: CommId) {
         let continuation = Continuation::Decline(self.expect_comm(comm), self.group(comm).clone());
-        let request = self.after_barrier(comm, Signature::duplication, continuation);
+        let request = self.after_barrier(comm, Signature::duplication, continuation, Guarding::Off);
         self.detach(request);
     }
 
@@ -99,9 +100,11 @@ impl<F: Fabric> Engine<F> {
         comm: CommId,
         sign: impl FnOnce(u64) -> Signature,
         continuation: Continuation,
+        guarding: Guarding,
     ) -> Request {
         let request = self.worker.requests.open(comm, false);
-        let barrier = self.with_comm(comm, |comm, worker| comm.call(worker, Invocation::barrier(), sign));
+        let (barrier, _) =
+            self.with_comm(comm, |comm, worker| comm.call(worker, Invocation::barrier(), sign, guarding));
         self.follow_up(request, comm, barrier, continuation);
         request
     }

@@ -17,7 +17,7 @@ use crate::base::limits::HEARTBEAT_WAIT;
 use crate::base::{Error, Finding, Outcome, Request};
 use crate::coll::Invocation;
 use crate::comm::CommState;
-use crate::worker::{AsyncEvent, Health, Worker};
+use crate::worker::{AsyncEvent, Guarding, Health, Worker};
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every communicator, and completes once every live process has, and has seen its freed requests
@@ -59,6 +59,7 @@ impl<F: Fabric> Engine<F> {
                 CommId::JOB,
                 |number| Signature::new(number, &call, 0),
                 Continuation::Finalize,
+                Guarding::Off,
             );
             self.detach(barrier);
         }

@@ -8,7 +8,7 @@ use shoal_wire::{
 
 use crate::comm::PendingCreate;
 use crate::engine::Engine;
-use crate::worker::Answer;
+use crate::worker::{Answer, Landing};
 
 /// A frame for a communicator that this process has not finished making.
 pub(crate) struct Premature<M> {
@@ -18,11 +18,17 @@ pub(crate) struct Premature<M> {
     payload: Buffer<M>,
 }
 
+/// What the events of a pass have done.
+pub(super) struct Intake {
+    /// A view counts only if it has ended a request.
+    pub has_moved: bool,
+    pub has_view: bool,
+}
+
 impl<F: Fabric> Engine<F> {
-    /// Handles the fabric's events. Returns whether there were any, not counting views that changed nothing here.
-    pub(crate) fn take_events(&mut self, sources: Sources) -> bool {
-        let mut events = 0;
-        self.views = 0;
+    /// Handles the fabric's events.
+    pub(super) fn take_events(&mut self, sources: Sources) -> Intake {
+        let (mut events, mut views) = (0, 0);
         let ended = self.worker.requests.ended;
         let is_for_requests = self.worker.requests.pending > 0 && sources != Sources::All;
         self.worker.fabric.gather(sources);
@@ -31,8 +37,9 @@ impl<F: Fabric> Engine<F> {
         }
         // By reference. Moving an event that has just been written in pieces would stall the processor.
         while let Some(event) = &self.worker.fabric.next_event() {
-            self.handle(event);
+            views += usize::from(matches!(event, Event::View(_)) && self.excluded.is_none());
             events += 1;
+            let is_unexpected = self.handle(event);
             if self.worker.pacing.allowance.gives_way_to(event) {
                 self.worker.fabric.limit_bulk(0);
             }
@@ -41,12 +48,12 @@ impl<F: Fabric> Engine<F> {
                 self.worker.fabric.cut_pass_short();
             }
             // The messages behind an unexpected one most likely have no receive either.
-            if std::mem::take(&mut self.worker.has_unexpected_message) && is_for_requests {
+            if is_unexpected && is_for_requests {
                 self.worker.fabric.cut_burst_short();
             }
         }
-        let has_moved = events > self.views || ended != self.worker.requests.ended;
-        self.take_loopback() || has_moved
+        let has_moved = events > views || ended != self.worker.requests.ended;
+        Intake { has_moved: self.take_loopback() || has_moved, has_view: views > 0 }
     }
 
     /// Handles an event that has been taken from the fabric, and then those behind it.
@@ -75,36 +82,41 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Returns whether the event was a message that no receive waited for.
     #[inline(always)]
-    fn handle(&mut self, event: &Event<F::Region>) {
+    fn handle(&mut self, event: &Event<F::Region>) -> bool {
         match *event {
             _ if self.excluded.is_some() => {}
             Event::Frame { from, lane, ref header, ref payload } => {
-                self.route(from, lane, header, At(&payload.0, payload.1))
+                return self.route(from, lane, header, At(&payload.0, payload.1), Landing::Elsewhere);
             }
             Event::Received(transfer, ref header) => self.take_received(transfer, header),
             Event::Sent(transfer) => drop(self.worker.in_place.complete(transfer)),
             Event::Broken { peer, ref comms, is_damaged } => {
                 self.take_broken_channel(peer, comms, is_damaged)
             }
-            Event::View(ref bytes) => {
-                self.views += 1;
-                self.take_view(bytes);
-            }
+            Event::View(ref bytes) => self.take_view(bytes),
         }
+        false
     }
 
     #[inline(never)]
     fn take_received(&mut self, transfer: Transfer, header: &Header) {
         let (memory, offset) =
             self.worker.in_place.complete(transfer).expect("a cancelled receive has no event");
-        self.worker.in_place.is_delivering = true;
-        self.route(transfer.peer, transfer.lane, header, At(&memory, offset));
-        self.worker.in_place.is_delivering = false;
+        self.route(transfer.peer, transfer.lane, header, At(&memory, offset), Landing::InPlace);
     }
 
+    /// Returns whether the frame was a message that no receive waited for.
     #[inline(always)]
-    fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Region>) {
+    fn route(
+        &mut self,
+        from: Process,
+        lane: Lane,
+        header: &Header,
+        payload: At<F::Region>,
+        landing: Landing,
+    ) -> bool {
         let id = CommId::from_bits(header.comm);
         let Some(comm) = self.comms.get_mut(&id) else {
             if id == CommId::NONE {
@@ -123,13 +135,13 @@ impl<F: Fabric> Engine<F> {
                 let payload = self.worker.keep(payload, header.length());
                 self.premature.push(Premature { from, lane, header: *header, payload });
             }
-            return;
+            return false;
         };
-        if let Some(rank) = comm.peer_table.group.rank_of(from) {
-            comm.deliver(&mut self.worker, rank, lane, header, payload);
-            self.active_comms.enlist(comm);
-            self.share_new_comm_errors();
-        }
+        let Some(rank) = comm.peer_table.group.rank_of(from) else { return false };
+        let is_unexpected = comm.deliver(&mut self.worker, rank, lane, header, payload, landing);
+        self.active_comms.enlist(comm);
+        self.share_new_comm_errors();
+        is_unexpected
     }
 
     /// One communicator less is being made, so the frames that were kept get another chance.
@@ -138,7 +150,7 @@ impl<F: Fabric> Engine<F> {
             self.pending_creates.iter().position(|&it| it == pending_create).expect("it was expected");
         self.pending_creates.remove(index);
         for Premature { from, lane, header, payload } in std::mem::take(&mut self.premature) {
-            self.route(from, lane, &header, At(&payload.memory, 0));
+            self.route(from, lane, &header, At(&payload.memory, 0), Landing::Elsewhere);
             self.worker.recycle(payload);
         }
     }

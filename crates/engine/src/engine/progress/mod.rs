@@ -7,11 +7,13 @@ mod short_path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_wire::limits::BEAT;
 use shoal_wire::{Fabric, Process, Sources};
 
+use self::inbound::Intake;
 pub(crate) use self::inbound::Premature;
 use super::Engine;
-use crate::base::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
+use crate::base::limits::{MANY_REQUESTS, POLLED_STALLS};
 use crate::worker::{Upcall, Worker};
 
 impl<F: Fabric> Engine<F> {
@@ -37,7 +39,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn pass(&mut self, sources: Sources, most_stalled: usize) -> bool {
-        let mut moved = self.take_events(sources);
+        let Intake { has_moved: mut moved, has_view } = self.take_events(sources);
         if !self.active_comms.is_empty() {
             moved |= self.active_comms.advance(&mut self.comms, &mut self.worker, most_stalled);
             self.unmap_stale_lanes();
@@ -53,7 +55,7 @@ impl<F: Fabric> Engine<F> {
         );
         self.has_worked = moved;
         self.has_news |= moved;
-        moved || self.views > 0
+        moved || has_view
     }
 
     /// Whether the last pass did more than take in a view, which is no reason to stay awake.

@@ -9,6 +9,7 @@ use crate::base::Request;
 use crate::base::limits::{BATCH_BYTES, OUTSTANDING_ACCESSES, UNCONFIRMED_BYTES};
 use crate::comm::{Sequel, empty};
 use crate::engine::Engine;
+use crate::worker::Guarding;
 
 impl<F: Fabric> Engine<F> {
     /// The size of the largest command for `target`, operands included.
@@ -25,7 +26,8 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    /// Gives `target` the command that is `head` and then the `operands`. All of those are copied at once.
+    /// Gives `target` the command that is `head` and then the `operands`. All of those are copied at once. `guarding` is for
+    /// the data of the `sequel`.
     pub fn command(
         &mut self,
         id: CommId,
@@ -33,6 +35,7 @@ impl<F: Fabric> Engine<F> {
         head: &[&[u8]],
         operands: &[Buffer<F::Region>],
         sequel: Sequel<F::Region>,
+        guarding: Guarding,
     ) {
         let bytes: usize = head.iter().map(|it| it.len()).chain(operands.iter().map(|it| it.bytes)).sum();
         let room_bytes = self.command_bytes(id, target).checked_sub(bytes).expect("the command fits a batch");
@@ -46,7 +49,7 @@ impl<F: Fabric> Engine<F> {
                 worker.copy(At(&operand.memory, 0), At(&batch.memory, batch.bytes), operand.bytes);
                 batch.bytes += operand.bytes;
             }
-            comm.follow_batch(worker, target, batch, sequel);
+            comm.follow_batch(worker, target, batch, sequel, guarding);
         });
     }
 
@@ -57,7 +60,7 @@ impl<F: Fabric> Engine<F> {
             comm.forget_ended_commands(worker);
             while let Some(&target) = comm.origin().unconfirmed.range(targets.clone()).next() {
                 let batch = comm.take_batch(worker, target, BATCH_BYTES);
-                comm.follow_batch(worker, target, batch, Sequel::Reply(empty(worker)));
+                comm.follow_batch(worker, target, batch, Sequel::Reply(empty(worker)), Guarding::Off);
             }
         });
         self.await_buffers(id, targets, 0)

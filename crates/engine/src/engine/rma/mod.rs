@@ -15,6 +15,7 @@ pub(crate) use self::completion::Completion;
 use super::Engine;
 use crate::base::{Error, Request};
 use crate::comm::{OriginSide, Polling, Server, Window, WindowMessage, WindowStatus, empty};
+use crate::worker::Guarding;
 
 impl<F: Fabric> Engine<F> {
     /// Makes a new communicator that of a window. No member may use it before all have done so.
@@ -113,7 +114,7 @@ impl<F: Fabric> Engine<F> {
     pub fn signal_ranks(&mut self, comm: CommId, ranks: &[Rank], message: WindowMessage) {
         self.with_comm(comm, |comm, worker| {
             for &rank in ranks {
-                comm.send_for_window(worker, rank, message, empty(worker));
+                comm.send_for_window(worker, rank, message, empty(worker), Guarding::Off);
             }
         });
     }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_wire::Fabric;
+use shoal_wire::limits::BEAT;
 
 use crate::base::Request;
-use crate::base::limits::BEAT;
 use crate::comm::Comm;
 use crate::engine::Engine;
 

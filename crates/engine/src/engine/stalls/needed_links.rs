@@ -1,6 +1,6 @@
 //! Finding a broken link before any data crosses it, so that a member who still computes does not put the error off.
 //!
-//! The transport [tests](shoal_wire::Transport::test_links) the link to each peer that a stalled wait is waiting for. A collective
+//! The transport [tests](shoal_wire::LinkHealth::test_links) the link to each peer that a stalled wait is waiting for. A collective
 //! may need other links later, and those are too many to test. But a link is broken only if there is no way round it, which
 //! among many nodes as a rule means that the network is in two parts. Some link of any ring of the nodes then crosses the gap.
 

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use shoal_plan::Rank;
-use shoal_wire::limits::SILENCE;
+use shoal_wire::limits::{BEAT, SILENCE};
 use shoal_wire::{Cause, Fabric, Failure};
 
-use crate::base::limits::{BEAT, LATE_WARNING};
+use crate::base::limits::LATE_WARNING;
 use crate::worker::{PeerTable, Worker};
 
 pub(crate) struct StallDeadline {

@@ -15,7 +15,7 @@ use crate::base::{ErrorKind, Outcome, Request};
 use crate::comm::Comm;
 use crate::engine::Engine;
 use crate::p2p::{Pattern, SendMode};
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 const CALL: &str = "neighbourhood collective";
 
@@ -54,6 +54,7 @@ impl<F: Fabric> Engine<F> {
         kind: u8,
         sends: Vec<Subtask<F::Region>>,
         receives: Vec<Subtask<F::Region>>,
+        guarding: Guarding,
     ) -> Request {
         let deadline = StallDeadline::new(&mut self.worker, CALL);
         let exchange = self.with_comm(comm, |comm, worker| {
@@ -76,7 +77,13 @@ impl<F: Fabric> Engine<F> {
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Subtask { peer, label, buffer }| {
-                comm.send(worker, (peer, exchange_tag(number, kind, label), SendMode::Standard), buffer).0
+                comm.send(
+                    worker,
+                    (peer, exchange_tag(number, kind, label), SendMode::Standard),
+                    buffer,
+                    guarding,
+                )
+                .0
             };
             Exchange {
                 number,

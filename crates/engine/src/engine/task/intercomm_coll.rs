@@ -15,7 +15,7 @@ use super::sequence::Stage;
 use crate::base::Request;
 use crate::coll::{Invocation, OperatorOf};
 use crate::engine::Engine;
-use crate::worker::Operator;
+use crate::worker::{Guarding, Operator};
 
 /// A member's part in a rooted call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +102,7 @@ struct Route<'a, F: Fabric> {
     engine: &'a mut Engine<F>,
     whole: CommId,
     side: CommId,
+    guarding: Guarding,
     stages: Vec<Stage<F>>,
 }
 
@@ -113,8 +114,10 @@ impl<F: Fabric> Engine<F> {
         intercomm_coll: IntercommColl,
         [input, output]: [Buffer<F::Region>; 2],
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
+        guarding: Guarding,
     ) -> Request {
-        let mut route = Route { whole: comm, side: self.side(comm), engine: self, stages: Vec::new() };
+        let mut route =
+            Route { whole: comm, side: self.side(comm), engine: self, guarding, stages: Vec::new() };
         // The groups may cut the same data into elements of different sizes. Each compares its own as it reduces.
         let code = match operator {
             Some((_, (Operator::User(_), _))) => Signature::ANY_ELEMENTS,
@@ -136,7 +139,7 @@ impl<F: Fabric> Engine<F> {
         route.stages[first_with_data].reads_program = true;
         route.roll_call(comm, Signature::roll_call(intercomm_coll.name(), None, 0, 0));
         let stages = route.stages;
-        self.sequence(comm, intercomm_coll.name(), stages, claims)
+        self.sequence(comm, intercomm_coll.name(), stages, claims, guarding)
     }
 }
 
@@ -231,8 +234,7 @@ impl<F: Fabric> Route<'_, F> {
         output: Buffer<F::Region>,
         cut: impl FnOnce(Buffer<F::Region>) -> Blocks<F::Region>,
     ) {
-        let withheld =
-            (self.engine.worker.is_guarding && self.is_first()).then(|| self.scratch(output.bytes));
+        let withheld = (self.guarding == Guarding::On && self.is_first()).then(|| self.scratch(output.bytes));
         self.trade(sent, self.if_first(cut(withheld.as_ref().unwrap_or(&output).clone())));
         let call = Call::new(Collective::Broadcast { root: 0 }, output.bytes);
         self.add(self.side, call, withheld.map(|it| it.memory), output.memory);

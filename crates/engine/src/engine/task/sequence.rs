@@ -13,6 +13,7 @@ use super::{Ending, Work};
 use crate::base::{Outcome, Request};
 use crate::coll::Invocation;
 use crate::engine::Engine;
+use crate::worker::Guarding;
 
 pub(crate) struct Sequence<M> {
     call: &'static str,
@@ -47,6 +48,7 @@ impl<F: Fabric> Engine<F> {
         call: &'static str,
         mut stages: Vec<Stage<F>>,
         claims: Option<Claims<F::Region>>,
+        guarding: Guarding,
     ) -> Request {
         // The local group's communicator is not told that the intercommunicator is closed, so it would not refuse.
         if self.comms[&comm].error_state.comm_error.is_some() {
@@ -55,7 +57,7 @@ impl<F: Fabric> Engine<F> {
         let claims = claims.map(|claims| (claims, self.collectives_called(comm) + 1));
         let queue = |Stage { comm: id, invocation, signature, reads_program }| {
             self.with_comm(id, |comm, worker| {
-                let stage = comm.enqueue(worker, invocation, |number| signature.numbered(number), true);
+                let stage = comm.hold(worker, invocation, |number| signature.numbered(number), guarding);
                 if reads_program {
                     comm.collectives.guard(worker, &comm.peer_table, stage);
                 }

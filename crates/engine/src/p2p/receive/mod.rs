@@ -38,7 +38,7 @@ use crate::base::limits::{
     RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
 use crate::base::{Outcome, Request};
-use crate::worker::{Payload, PeerTable, Worker};
+use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -206,6 +206,7 @@ impl<M: Clone> Incoming<M> {
         found
     }
 
+    /// Returns whether the frame was a message that no receive waited for.
     #[inline(always)]
     pub fn hear<F: Fabric<Region = M>>(
         &mut self,
@@ -214,7 +215,8 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
         frame: FromSender,
         Payload { at: payload, bytes, checksum }: Payload<M>,
-    ) {
+        landing: Landing,
+    ) -> bool {
         match frame {
             FromSender::Eager { number, tag, .. } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
@@ -235,9 +237,10 @@ impl<M: Clone> Incoming<M> {
                     if bytes > (self.first_bytes / 8).max(RIDDEN_BYTES) {
                         self.raise_allowance_if_ample(worker, peer_table, source);
                     }
-                    return self.free_credit(worker, peer_table, source, cost_bytes);
+                    self.free_credit(worker, peer_table, source, cost_bytes);
+                    return false;
                 }
-                self.arrive(
+                return self.arrive(
                     worker,
                     peer_table,
                     Arrival { number, envelope, data: Data::Here(payload), cost_bytes },
@@ -248,7 +251,8 @@ impl<M: Clone> Incoming<M> {
                     (Envelope { source, tag, bytes }, Data::AtSender(self.next_exposed.remove(&source)));
                 asked.inspect(|&tag| self.asks.remove(source, [tag; 2]));
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
-                self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
+                let is_unexpected =
+                    self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
                 // With more credit the next such message would come eagerly, or with its head.
                 if bytes <= EAGER_BYTES || worker.is_remote(peer_table.group.process(source)) {
                     self.raise_allowance(worker, peer_table, source);
@@ -256,10 +260,11 @@ impl<M: Clone> Incoming<M> {
                 if let Some(tag) = asked.filter(|&tag| self.posted.wants(source, tag)) {
                     self.ask_holders(worker, peer_table, Pattern { source: Some(source), tag });
                 }
+                return is_unexpected;
             }
             FromSender::RtsWithHead { number, tag, bytes } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
-                self.arrive(
+                let is_unexpected = self.arrive(
                     worker,
                     peer_table,
                     Arrival { number, envelope, data: Data::Begun(None), cost_bytes },
@@ -267,6 +272,7 @@ impl<M: Clone> Incoming<M> {
                 if bytes <= FAR_EAGER_BYTES {
                     self.raise_allowance(worker, peer_table, source);
                 }
+                return is_unexpected;
             }
             FromSender::Head { .. } if bytes != HEAD_BYTES => {}
             FromSender::Head { number } => {
@@ -299,17 +305,20 @@ impl<M: Clone> Incoming<M> {
                     peer_table,
                     (number, offset, guard),
                     Payload { at: payload, bytes, checksum },
+                    landing,
                 )
             }),
         }
+        false
     }
 
+    /// Returns whether the message has had to be kept as unexpected.
     fn arrive<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         arrival: Arrival<At<M>>,
-    ) {
+    ) -> bool {
         let (source, number) = (arrival.envelope.source, arrival.number);
         let inbox = self.inbox(source);
         let (turn, in_order) = (inbox.turn, number == inbox.turn && number == inbox.seen);
@@ -320,10 +329,10 @@ impl<M: Clone> Incoming<M> {
             && let Some((place, _)) = self.posted.find(&arrival.envelope)
         {
             let posted = self.posted.remove(place);
-            return self.accept(worker, peer_table, arrival, posted);
+            self.accept(worker, peer_table, arrival, posted);
+            return false;
         }
         self.posted.file_unmatched();
-        worker.has_unexpected_message = true;
         self.unexpected.put(worker, arrival);
         if self.holders.contains(source) {
             self.note_stuck(worker, peer_table, source);
@@ -331,6 +340,7 @@ impl<M: Clone> Incoming<M> {
         if !in_order {
             self.settle(worker, peer_table, source, turn);
         }
+        true
     }
 
     fn match_unexpected<F: Fabric<Region = M>>(

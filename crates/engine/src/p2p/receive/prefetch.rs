@@ -14,7 +14,7 @@ use super::unexpected_queue::Key;
 use super::unexpected_store::Unexpected;
 use crate::base::limits::{PREFETCH_REACH, PREFETCH_STRIDE, PREFETCHED_BYTES, SHORT_RENDEZVOUS_BYTES};
 use crate::p2p::eager_cost_bytes;
-use crate::worker::{Payload, PeerTable, Worker};
+use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// The unexpected messages whose data has been asked for, and the memory that they may take.
 #[derive(Default)]
@@ -126,6 +126,7 @@ impl<M: Clone> Incoming<M> {
                         peer_table,
                         (number, 0, None),
                         Payload { at, bytes, checksum: None },
+                        Landing::Elsewhere,
                     );
                 }
             });

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use shoal_engine::limits::BATCH_BYTES;
-use shoal_engine::{Sequel, WindowUse};
+use shoal_engine::{Guarding, Sequel, WindowUse};
 use shoal_os::{Region, Runs, Update};
 use shoal_plan::Rank;
 use shoal_wire::hash;
@@ -258,9 +258,14 @@ impl Window {
             self.flush(self.comm.side())?;
             engine = self.comm.runtime.lock_engine();
         }
-        engine.guarding(true, |engine| {
-            engine.command(self.comm.comm, target, head, &[whole(operand), whole(comparand)], sequel)
-        });
+        engine.command(
+            self.comm.comm,
+            target,
+            head,
+            &[whole(operand), whole(comparand)],
+            sequel,
+            Guarding::On,
+        );
         engine.end();
         Ok(())
     }

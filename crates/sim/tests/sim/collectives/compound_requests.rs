@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_engine::limits::{OVERDRAFTS, SEND_BUFFER_BYTES, UNEXPECTED_BYTES};
-use shoal_engine::{Error, ErrorKind, Outcome, PeerComm, SendMode, Subtask};
+use shoal_engine::{Error, ErrorKind, Guarding, Outcome, PeerComm, SendMode, Subtask};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -34,7 +34,8 @@ async fn swap(caller: &Caller, comm: CommId, bytes: usize) -> Result<(), Error> 
     };
     let (sends, receives) =
         (vec![leg(left, 0, me), leg(right, 1, me)], vec![leg(left, 1, me), leg(right, 0, me)]);
-    let result = caller.run(|engine| engine.exchange(comm, 0, sends.clone(), receives.clone())).await;
+    let result =
+        caller.run(|engine| engine.exchange(comm, 0, sends.clone(), receives.clone(), Guarding::Off)).await;
     sends.into_iter().for_each(|leg| drop(leg.buffer.memory.withdraw()));
     for Subtask { peer, buffer, .. } in receives {
         assert!(buffer.memory.withdraw() == vec![peer as u8; bytes] || result.is_err());
@@ -331,8 +332,9 @@ fn very_many_exchanges_fail_when_a_neighbour_finalizes() {
             vec![Subtask { peer: 1, label: 0, buffer: Buffer { memory: Memory::from(Vec::new()), bytes: 0 } }]
         };
         let count = if caller.me() == 0 { 200_000 } else { 0 };
-        let exchanges: Vec<_> =
-            caller.with(|engine| (0..count).map(|_| engine.exchange(world, 0, legs(), legs())).collect());
+        let exchanges: Vec<_> = caller.with(|engine| {
+            (0..count).map(|_| engine.exchange(world, 0, legs(), legs(), Guarding::Off)).collect()
+        });
         for exchange in exchanges {
             caller.run(|_| exchange).await.unwrap_err();
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use shoal_engine::{Engine, Error, ErrorKind, Subtask};
+use shoal_engine::{Engine, Error, ErrorKind, Guarding, Subtask};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -36,7 +36,10 @@ fn a_group_takes_another_algorithm_only_if_all_members_name_the_same() {
 fn an_exchange_that_has_ended_still_contradicts_a_collective_in_its_place() {
     simulate(async |caller, world| {
         if caller.me() == 2 {
-            caller.run(|engine| engine.exchange(world, 0, Vec::new(), Vec::new())).await.unwrap();
+            caller
+                .run(|engine| engine.exchange(world, 0, Vec::new(), Vec::new(), Guarding::Off))
+                .await
+                .unwrap();
             return caller.compute(Duration::from_secs(20)).await;
         }
         let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
@@ -58,7 +61,7 @@ pub async fn exchange(
         buffer: Buffer { memory: Memory::from(vec![byte]), bytes: 1 },
     };
     let [sends, receives] = [destinations, sources].map(|peers| Vec::from_iter(peers.iter().map(leg)));
-    caller.run(|engine| engine.exchange(world, kind, sends, receives.clone())).await?;
+    caller.run(|engine| engine.exchange(world, kind, sends, receives.clone(), Guarding::Off)).await?;
     Ok(receives.into_iter().flat_map(|leg| leg.buffer.memory.withdraw()).collect())
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{
-    Error, ErrorKind, Form, Group, IntercommColl, Operator, Outcome, PartialPeerComm, PeerComm, Request, Role,
+    Error, ErrorKind, Form, Group, Guarding, IntercommColl, Operator, Outcome, PartialPeerComm, PeerComm,
+    Request, Role,
 };
 use shoal_plan::{Call, Collective, Counts, Layout, Rank};
 use shoal_sim::fabric::Memory;
@@ -117,7 +118,8 @@ async fn cross(
     let operator = reduces.then(|| (Mix.reduction(), (Operator::Predefined(Mix), Mix as u16)));
     let memories = [Memory::from(data(caller.me(), bytes[0])), Memory::undefined(bytes[1])];
     let buffers = [0, 1].map(|index| Buffer { memory: memories[index].clone(), bytes: bytes[index] });
-    let result = caller.run(|engine| engine.cross(joint, intercomm_coll, buffers, operator)).await;
+    let result =
+        caller.run(|engine| engine.cross(joint, intercomm_coll, buffers, operator, Guarding::Off)).await;
     let [_, output] = memories.map(Memory::withdraw);
     result.map(|_| output)
 }
@@ -310,8 +312,9 @@ fn a_later_stage_keeps_its_place_before_calls_that_are_started_meanwhile() {
         let memories = [Memory::from(data(me, BYTES)), Memory::undefined(BYTES)];
         let buffers = memories.clone().map(|memory| Buffer { memory, bytes: BYTES });
         let operator = (Mix.reduction(), (Operator::Predefined(Mix), Mix as u16));
-        let first =
-            caller.with(|engine| engine.cross(joint, IntercommColl::Allreduce, buffers, Some(operator)));
+        let first = caller.with(|engine| {
+            engine.cross(joint, IntercommColl::Allreduce, buffers, Some(operator), Guarding::Off)
+        });
         // Some go on before the first stage has ended, and some after the last.
         caller.compute(Duration::from_millis(50 * (me % 2) as u64)).await;
         cross_every_way(&caller, joint, BYTES).await.unwrap();

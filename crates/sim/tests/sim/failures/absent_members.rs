@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Engine, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode, Subtask};
+use shoal_engine::{
+    Engine, Error, ErrorKind, Guarding, Outcome, PartialPeerComm, PeerComm, SendMode, Subtask,
+};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -80,7 +82,7 @@ fn a_neighbourhood_collective_fails_at_the_deadline_and_names_who_never_came() {
         let call = async {
             loop {
                 if let Err(error) =
-                    caller.run(|engine| engine.exchange(world, 0, leg(1), leg(SIZE - 1))).await
+                    caller.run(|engine| engine.exchange(world, 0, leg(1), leg(SIZE - 1), Guarding::Off)).await
                 {
                     break error;
                 }

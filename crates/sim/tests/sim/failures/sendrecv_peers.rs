@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{SendMode, Subtask};
+use shoal_engine::{Guarding, SendMode, Subtask};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -25,7 +25,7 @@ fn is_in_time(is_collective: bool, fault: impl Fn(&mut Simulation)) -> bool {
             let result = caller.run(|engine| {
                 if is_collective {
                     let legs = |peer, buffer| vec![Subtask { peer, label: 0, buffer }];
-                    return engine.exchange(world, 0, legs(1, input), legs(2, output));
+                    return engine.exchange(world, 0, legs(1, input), legs(2, output), Guarding::Off);
                 }
                 let receive = engine.receive(world, Some(2), Some(0), output);
                 let send = engine.send(world, 1, 0, input, SendMode::Standard);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Engine, Outcome, SendMode, Subtask};
+use shoal_engine::{Engine, Guarding, Outcome, SendMode, Subtask};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -33,7 +33,10 @@ fn exchanges_of_any_kind_pass_the_messages_that_a_neighbour_holds() {
                 let [sent, received] = [vec![kind], vec![!0]].map(buffer);
                 let legs = |buffer| vec![Subtask { peer, label: 0, buffer }];
                 let (sends, receives) = (legs(sent), legs(received.clone()));
-                caller.run(|engine| engine.exchange(world, kind, sends, receives)).await.unwrap();
+                caller
+                    .run(|engine| engine.exchange(world, kind, sends, receives, Guarding::Off))
+                    .await
+                    .unwrap();
                 assert_eq!(received.memory.withdraw(), [kind]);
             }
             for send in sends {

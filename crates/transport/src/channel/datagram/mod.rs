@@ -27,6 +27,7 @@ use shoal_wire::{Header, Process};
 pub(super) use self::cipher::Cipher;
 pub(crate) use self::cipher::job_tag;
 use super::connection::Connection;
+use super::flood::Writing;
 use super::limits::{
     DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_FRAMES, EARLY_DATAGRAMS,
     TOLERATED_MISSES, UNASKED_DATAGRAMS,
@@ -102,13 +103,17 @@ impl<S> Channel<S> {
         flags: u32,
         header: &Header,
         payload: Span,
+        writing: Writing,
     ) -> bool {
         let bytes = cipher::FRAMING_BYTES + payload.bytes;
         let is_jumbo = bytes > ORDINARY_DATAGRAM_BYTES;
         let suits = self.route.lane == Lane::Small
             && bytes <= DATAGRAM_BYTES
             && (header.is_collective()
-                || header.may_be_in_dialogue() && !is_jumbo && !cx.is_coalescing && self.is_in_dialogue());
+                || header.may_be_in_dialogue()
+                    && !is_jumbo
+                    && writing == Writing::Now
+                    && self.is_in_dialogue());
         let is_ready = |open: &&mut Connection<S>| {
             suits
                 && !self.is_retiring

@@ -11,7 +11,7 @@ use crate::channel::{Channels, Path, Route};
 use crate::link::{Clock, Ending, Link};
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// See [`Transport::check_reach`](shoal_wire::Transport::check_reach).
+    /// See [`LinkHealth::check_reach`](shoal_wire::LinkHealth::check_reach).
     pub fn check_reach(&mut self) {
         if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
             return;
