@@ -104,7 +104,7 @@ pub struct Engine<F: Fabric> {
     /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     is_draining: bool,
     /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
-    unreceived: Option<crate::NearMiss>,
+    unreceived: Option<NearMiss>,
     /// Whether the last pass did more than take in a view.
     has_worked: bool,
     /// Whether any pass has worked since news was last taken, and how many requests had ended by then.
