@@ -28,7 +28,7 @@ mod worker;
 
 pub use base::{Error, ErrorKind, Group, JobConfig, Outcome, Request, limits};
 pub use coll::{Awaited, Invocation};
-pub use comm::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
+pub use comm::{Sequel, Server, WindowStatus, WindowUse};
 pub use engine::{
     Backlog, Channel, DeferredGuards, Engine, Expected, Exposure, Form, IntercommColl, Membership, Missed,
     NearMiss, PartialPeerComm, PeerComm, Role, Samples, Standing, Subtask, Traffic, Unmatched,

@@ -28,4 +28,6 @@ pub use message::{Buffer, BufferGuard, Envelope};
 pub use peer_map::PeerMap;
 pub use range_set::RangeSet;
 pub use signature::{Purpose, Signature, hash};
-pub use tags::{FIRST_OWN_TAG, Tag, channel_tag, create_tag, exchange_tag, invitation_tag, matched_part};
+pub use tags::{
+    FIRST_OWN_TAG, Tag, WindowMessage, channel_tag, create_tag, exchange_tag, invitation_tag, matched_part,
+};

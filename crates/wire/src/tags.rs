@@ -43,3 +43,20 @@ pub fn invitation_tag(tag: Tag) -> Tag {
 pub fn channel_tag(number: u64) -> Tag {
     FIRST_OWN_TAG + 3 * RANGE + number
 }
+
+/// What a message on a window's communicator is for. Each has a tag of its own.
+#[derive(Clone, Copy)]
+pub enum WindowMessage {
+    /// The result of a batch.
+    Reply,
+    /// The data of a long put.
+    Data,
+    /// That data is in the window.
+    Stored,
+    /// A target has opened an exposure epoch.
+    Posted,
+    /// An origin has ended its access epoch.
+    Completed,
+    /// Nobody sends this. A receive for it has the engine watch a rank.
+    Never,
+}

@@ -49,7 +49,7 @@ use self::messages::Search;
 pub(crate) use self::repeats::{has_no_quorum, out_of_step};
 use self::stalled_waits::Watch;
 pub(crate) use self::window::{OriginSide, Polling, Window, empty};
-pub use self::window::{Sequel, Server, WindowMessage, WindowStatus, WindowUse};
+pub use self::window::{Sequel, Server, WindowStatus, WindowUse};
 use crate::base::Request;
 use crate::base::limits::RAISED_ALLOWANCE_BYTES;
 use crate::coll::{Collectives, Envelope, Invocation, SEGMENT_BYTES};

@@ -27,7 +27,7 @@ use std::collections::VecDeque;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
     At, Buffer, BufferGuard, Envelope, ExposedBuffer, FIRST_OWN_TAG, Fabric, Frame, FromReceiver, FromSender,
-    Header,
+    Header, Tag, WindowMessage,
 };
 
 use super::buffer_guard::Sums;
@@ -100,8 +100,7 @@ impl<M> Transfer<M> {
         let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
         let from = peer_table.group.process(source);
         // A store in a window, between the arrival and the checksum, would look like damage.
-        let is_put = peer_table.has_volatile_data
-            && self.envelope.tag == crate::WindowMessage::Data as shoal_wire::Tag;
+        let is_put = peer_table.has_volatile_data && self.envelope.tag == WindowMessage::Data as Tag;
         if bytes >= POSTED_RECEIVE_BYTES
             && !is_put
             && worker.is_remote(from)

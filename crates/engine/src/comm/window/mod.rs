@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_plan::Rank;
-use shoal_wire::{At, Buffer, Fabric, Tag};
+use shoal_wire::{At, Buffer, Fabric, Tag, WindowMessage};
 
 pub(crate) use self::origin::OriginSide;
 pub use self::origin::Sequel;
@@ -35,23 +35,6 @@ pub trait Server<M>: Send {
 
     /// Whether the program owns that part, and so may free it as it exits.
     fn is_programs_memory(&self) -> bool;
-}
-
-/// What a message on a window's communicator is for. Each has a tag of its own.
-#[derive(Clone, Copy)]
-pub enum WindowMessage {
-    /// The result of a batch.
-    Reply,
-    /// The data of a long put.
-    Data,
-    /// That data is in the window.
-    Stored,
-    /// A target has opened an exposure epoch.
-    Posted,
-    /// An origin has ended its access epoch.
-    Completed,
-    /// Nobody sends this. A receive for it has the engine watch a rank.
-    Never,
 }
 
 /// What a caller may ask of a window without the engine's lock.
@@ -116,7 +99,7 @@ impl<F: Fabric> Comm<F> {
             return false;
         };
         pattern.source.is_some_and(|target| {
-            [WindowMessage::Reply, WindowMessage::Stored].map(|it| it.sent_by(target)).contains(&pattern)
+            [WindowMessage::Reply, WindowMessage::Stored].map(|it| pattern_of(it, target)).contains(&pattern)
                 && !self.peer_table.is_spent(target)
         })
     }
@@ -147,18 +130,16 @@ impl<F: Fabric> Comm<F> {
         message: WindowMessage,
         space: Buffer<F::Region>,
     ) -> Request {
-        let receive = self.receive(worker, message.sent_by(from), space);
+        let receive = self.receive(worker, pattern_of(message, from), space);
         worker.requests.detach(receive, None);
         receive
     }
 }
 
-impl WindowMessage {
-    fn sent_by(self, source: Rank) -> Pattern {
-        Pattern { source: Some(source), tag: Some(self as Tag) }
-    }
-}
-
 pub(crate) fn empty<F: Fabric>(worker: &Worker<F>) -> Buffer<F::Region> {
     Buffer { memory: worker.nothing.clone(), bytes: 0 }
+}
+
+fn pattern_of(message: WindowMessage, source: Rank) -> Pattern {
+    Pattern { source: Some(source), tag: Some(message as Tag) }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use shoal_plan::{Lane, Rank};
-use shoal_wire::{At, Buffer, Fabric, Frame, HEADER_BYTES, RmaFrame};
+use shoal_wire::{At, Buffer, Fabric, Frame, HEADER_BYTES, RmaFrame, WindowMessage};
 
-use super::{Window, WindowMessage, empty};
+use super::{Window, empty};
 use crate::base::limits::BATCH_BYTES;
 use crate::base::{Request, Requests};
 use crate::comm::Comm;

@@ -1,9 +1,9 @@
 //! The target's side: serving batches, and confirming long puts.
 
 use shoal_plan::Rank;
-use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame};
+use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame, WindowMessage};
 
-use super::{WindowMessage, empty};
+use super::empty;
 use crate::comm::Comm;
 use crate::worker::{Guarding, Worker};
 

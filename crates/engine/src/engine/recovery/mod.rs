@@ -424,7 +424,7 @@ fn other_programs<F: Fabric>(worker: &Worker<F>, group: &Group) -> RangeSet {
 
 /// Fails unless the `spares` run the program that the `missing` ranks ran.
 fn check_programs(
-    config: &crate::JobConfig,
+    config: &crate::base::JobConfig,
     group: &Group,
     missing: &[Rank],
     spares: &[Process],

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_plan::Rank;
-use shoal_wire::{Cause, CommId, Fabric};
+use shoal_wire::{Cause, CommId, Fabric, WindowMessage};
 
 pub(crate) use self::completion::Completion;
 use super::Engine;
 use crate::base::{Error, Request};
-use crate::comm::{OriginSide, Polling, Server, Window, WindowMessage, WindowStatus, empty};
+use crate::comm::{OriginSide, Polling, Server, Window, WindowStatus, empty};
 use crate::worker::Guarding;
 
 impl<F: Fabric> Engine<F> {

@@ -90,7 +90,7 @@ impl<M: Clone> Message<M> {
         worker.requests.complete(self.request, Ok(Outcome::Done));
     }
 
-    fn end<F: Fabric<Region = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::Error>) {
+    fn end<F: Fabric<Region = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::base::Error>) {
         worker.release_buffers(self.request);
         if self.buffered {
             worker.buffered_bytes -= eager_cost_bytes(self.data.bytes);

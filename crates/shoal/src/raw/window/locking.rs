@@ -4,10 +4,10 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use shoal_engine::{Sequel, WindowMessage};
+use shoal_engine::Sequel;
 use shoal_os::Region;
 use shoal_plan::Rank;
-use shoal_wire::Tag;
+use shoal_wire::{Tag, WindowMessage};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::command::{Command, Verb};

@@ -25,11 +25,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{self, AtomicBool};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use shoal_engine::WindowStatus;
 pub use shoal_engine::WindowUse;
-use shoal_engine::{WindowMessage, WindowStatus};
 use shoal_os::Region;
 use shoal_plan::Rank;
-use shoal_wire::Purpose;
+use shoal_wire::{Purpose, WindowMessage};
 
 use self::attachments::Attachments;
 pub use self::create::Share;
