@@ -2,9 +2,11 @@
 
 #[path = ""]
 pub mod long {
+    mod buffers;
     mod checkpoints;
     mod joining;
     mod mishaps;
+    mod moved_arrays;
     mod resilient_loop;
     mod rollback;
     mod saving;

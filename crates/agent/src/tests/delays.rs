@@ -3,11 +3,11 @@
 use shoal_plan::Node;
 use shoal_wire::{RangeSet, Signature};
 
-use super::cluster::{Cluster, State};
-use super::{COMM, entering, waiting_for};
 use crate::agreement::Message;
 use crate::control::{Age, OpenCall, Purpose, Report, StallQuery, Topic, decode};
 use crate::packet::{Body, Packet, Route};
+use crate::tests::cluster::{Cluster, State};
+use crate::tests::{COMM, entering, waiting_for};
 
 fn started(nodes: usize, spares: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, spares);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::cluster::{Cluster, State};
 use crate::control::{Phase, Report, View, decode, encode};
 use crate::packet::{Body, Packet};
+use crate::tests::cluster::{Cluster, State};
 use crate::{Agent, AgentConfig, Vitals};
 
 /// The most nodes that any node took for silent, in 15 s on a faultless network.

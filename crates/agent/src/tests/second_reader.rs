@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use shoal_plan::Node;
 
-use super::cluster::{Cluster, State};
-use super::entering;
 use crate::agreement::Message;
 use crate::control::{Purpose, Report, decode, encode};
 use crate::packet::{Body, Packet, Route};
+use crate::tests::cluster::{Cluster, State};
+use crate::tests::entering;
 
 fn started(nodes: usize, spares: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, spares);
