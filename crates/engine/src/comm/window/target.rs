@@ -3,7 +3,7 @@
 use shoal_plan::Rank;
 use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame, WindowMessage};
 
-use super::empty;
+use super::{empty, pattern_of};
 use crate::comm::Comm;
 use crate::worker::{Guarding, Worker};
 
@@ -40,7 +40,7 @@ impl<F: Fabric> Comm<F> {
                 self.send_for_window(worker, from, WindowMessage::Reply, result, Guarding::Off);
             }
             (Some(space), RmaFrame::BatchBeforeData) => {
-                let receive = self.receive(worker, WindowMessage::Data.sent_by(from), space);
+                let receive = self.receive(worker, pattern_of(WindowMessage::Data, from), space);
                 self.window_mut().arriving.push_back((from, receive));
             }
             (Some(_), _) => {}
@@ -62,7 +62,7 @@ impl<F: Fabric> Comm<F> {
     }
 
     fn hear_of_freeing(&mut self, worker: &mut Worker<F>, from: Rank) {
-        let signals = [WindowMessage::Posted, WindowMessage::Completed].map(|it| Some(it.sent_by(from)));
+        let signals = [WindowMessage::Posted, WindowMessage::Completed].map(|it| Some(pattern_of(it, from)));
         if self.incoming.unmatched().any(|(receive, _)| signals.contains(&self.incoming.pattern_of(receive)))
         {
             self.close(worker, self.peer_table.blame(from, Cause::FreedInEpoch));
