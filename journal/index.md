@@ -84,7 +84,8 @@
 - [interface](interface.md): the C ABI is generated from one table.
 - [names](names.md): the code has the field's words, and a script that followed definitions put them there.
 - [libfabric](libfabric.md): RDMA carries the bytes of streams that begin as TCP, so the channels stay as they are.
-- [transport-interface](transport-interface.md): the fabric is four traits, and a transport may hold a buffer until an event gives it back.
+- [layers](layers.md): crates and the engine's folders import only downwards, and a test holds them to the drawing.
+- [transport-interface](transport-interface.md): the fabric is a few traits, and a transport may hold a buffer until an event gives it back.
 - [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
 - [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
