@@ -24,7 +24,7 @@ pub struct Traffic {
 pub struct Exposure {
     /// The requests that still use the program's memory.
     pub uncopied: Vec<Request>,
-    /// Whether the program has yet to collect any send, copied or not, that is not [guarded](Engine::guarding).
+    /// Whether the program has yet to collect any send, copied or not, that is not [guarded](crate::Guarding).
     pub is_any_in_doubt: bool,
     /// Whether any request is a collective with data.
     pub has_collectives: bool,
