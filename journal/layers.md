@@ -18,7 +18,7 @@ Two facts made the cut cheap. `p2p/`, `coll/` and `pacing/` used none of `Worker
 | May a folder use the root's exports? | No. `crate::Request` fails the test | Following each export to its folder: that needs a resolver, and still hides the folder from the reader |
 | Where does `pacing` go? | Below `worker`, which holds its state | Beside `coll`, with its structs in `worker`: once its passes had moved to `engine/`, it needed nothing of `Worker` |
 | Whose methods are the short path's steps? | Those of `Collectives`, so they stay in `coll/` beside the executor | Those of `Comm`, as before: they would have gone to `comm/`, with the lanes' private fields made public |
-| Does `shoal_engine` export `wire`'s names again? | No: each name has one path | Yes: that would have saved editing about 150 files of its clients |
+| Does `shoal_engine` export `wire`'s names again? | No: each name has one path | Yes: that would have saved editing 191 files of its clients |
 | Are the folders inside `engine/` layers? | No. Tasks, creation, stalls and recovery still call each other through `Engine`, in about 8,200 lines | Giving each its own state: a redesign and not a move, with no gain for the main job |
 
 An `impl` block counts as an import, since a method that an upper folder adds can be called from below with no `use` line.

@@ -1,19 +1,12 @@
 //! The files that this process has open, whichever library or language has opened them.
 
 use std::ffi::{OsStr, c_int};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::io::Errno;
-
-use crate::descriptor::above_standard;
-use crate::exit::with_streams_of;
-
-unsafe extern "C" {
-    fn __fpurge(stream: *mut libc::FILE);
-}
 
 /// A descriptor, and its file.
 #[derive(Clone)]
@@ -100,25 +93,6 @@ fn list_from(first: RawFd, with_null: bool, spared: &OsStr) -> io::Result<Vec<Op
 
 pub(crate) fn check(status: c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-/// Keeps what any language has buffered from reaching the regular files that are open now: each further use of them fails.
-/// The standard streams stay usable for last words, and only lose what C holds. See [`sync_all`](crate::files::sync_all) for `spared`.
-pub fn disconnect_all(spared: &OsStr) -> io::Result<()> {
-    let dead_end =
-        above_standard(|| rustix::fs::open(c"/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))?;
-    let disconnect = |file: OpenFile| {
-        if file.descriptor > libc::STDERR_FILENO {
-            return redirect(file.descriptor, dead_end.as_fd());
-        }
-        with_streams_of(file.descriptor, |stream, _| {
-            // SAFETY: the stream is lent.
-            unsafe { __fpurge(stream) };
-            Ok(())
-        })
-    };
-    // One that fails must not spare the rest.
-    outputs(spared)?.map(disconnect).fold(Ok(()), Result::and)
 }
 
 /// Makes a descriptor of the program's stand for the same as `target`.
