@@ -46,11 +46,12 @@ fn the_output_has_the_same_bytes_on_any_layout() {
 }
 
 #[test]
-fn checkpoints_change_nothing_and_are_cleared_away() {
+fn checkpoints_change_nothing_and_only_the_last_stays() {
     let directory = tempfile::tempdir().unwrap();
     let saving = format!("--checkpoints {} --checkpoint-every 70", directory.path().display());
     assert_eq!(digest(tidal(&saving).layout("2x3")), digest(tidal("").layout("2x3")));
-    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    let left = Vec::from_iter(directory.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name()));
+    assert!(left.len() == 1 && left[0].to_str().unwrap().starts_with("finished-"), "{left:?}");
 }
 
 /// The paced run lasts at least three seconds, so faults before then fall inside it.
