@@ -33,7 +33,7 @@ use crate::base::limits::RETIRED_COMMS;
 use crate::base::{Error, Group, Outcome, Request};
 use crate::coll::Invocation;
 use crate::comm::{Comm, CommState, PendingCreate};
-use crate::worker::PeerTable;
+use crate::worker::{Guarding, PeerTable};
 
 /// A context id is a process's number, and below it a count of this many bits.
 const CONTEXT_COUNT_BITS: u32 = 40;
@@ -69,20 +69,21 @@ impl Expected {
 impl<F: Fabric> Engine<F> {
     /// Starts making a communicator with the same members, which ends in [`Outcome::Created`].
     pub fn duplicate(&mut self, comm: CommId) -> Request {
-        self.duplicate_as(comm, Signature::duplication(0))
+        self.duplicate_as(comm, Signature::duplication(0), Guarding::Off)
     }
 
-    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](shoal_wire::Purpose)'s signature.
-    pub fn duplicate_as(&mut self, comm: CommId, signature: Signature) -> Request {
+    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](shoal_wire::Purpose)'s signature. The call has no
+    /// data, but only with `guarding` does it go on when the process exits.
+    pub fn duplicate_as(&mut self, comm: CommId, signature: Signature, guarding: Guarding) -> Request {
         let continuation = Continuation::Duplicate(self.expect_comm(comm), self.group(comm).clone());
-        self.after_barrier(comm, |number| signature.numbered(number), continuation)
+        self.after_barrier(comm, |number| signature.numbered(number), continuation, guarding)
     }
 
     /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either
     /// communicator.
     pub fn decline_duplicate(&mut self, comm: CommId) {
         let continuation = Continuation::Decline(self.expect_comm(comm), self.group(comm).clone());
-        let request = self.after_barrier(comm, Signature::duplication, continuation);
+        let request = self.after_barrier(comm, Signature::duplication, continuation, Guarding::Off);
         self.detach(request);
     }
 
@@ -99,9 +100,11 @@ impl<F: Fabric> Engine<F> {
         comm: CommId,
         sign: impl FnOnce(u64) -> Signature,
         continuation: Continuation,
+        guarding: Guarding,
     ) -> Request {
         let request = self.worker.requests.open(comm, false);
-        let barrier = self.with_comm(comm, |comm, worker| comm.call(worker, Invocation::barrier(), sign));
+        let (barrier, _) =
+            self.with_comm(comm, |comm, worker| comm.call(worker, Invocation::barrier(), sign, guarding));
         self.follow_up(request, comm, barrier, continuation);
         request
     }
@@ -213,15 +216,21 @@ impl<F: Fabric> Engine<F> {
                 origins,
             );
         }
-        self.worker.departed_members.retain(|&process| group.rank_of(process).is_none());
+        self.worker.health.departed_members.retain(|&process| group.rank_of(process).is_none());
         let mut comm = Comm::new(&mut self.worker, PeerTable::new(id, group, rank));
         comm.origins = origins.to_vec();
-        for (process, fate) in self.worker.failed.clone() {
+        for (process, fate) in self.worker.health.failed.clone() {
             comm.lose(&mut self.worker, process, fate);
         }
         self.excluded.inspect(|&cause| comm.refuse_everything(&mut self.worker, cause));
-        for error_broadcast in
-            self.worker.view.errors.clone().iter().filter(|error_broadcast| error_broadcast.comm.id == id)
+        for error_broadcast in self
+            .worker
+            .health
+            .view
+            .errors
+            .clone()
+            .iter()
+            .filter(|error_broadcast| error_broadcast.comm.id == id)
         {
             comm.take_error_broadcast(&mut self.worker, error_broadcast);
         }
@@ -248,7 +257,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn retire(&mut self, id: CommId) {
-        if self.worker.is_finalizing && self.unreceived.is_none() {
+        if self.worker.health.is_finalizing && self.unreceived.is_none() {
             self.unreceived = self.unreceived_in(id);
         }
         if self.comms.get_mut(&id).is_some_and(|comm| comm.try_retire()) {

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_plan::Rank;
-use shoal_wire::{Cause, CommId, Fabric};
+use shoal_wire::{Cause, CommId, Fabric, WindowMessage};
 
 pub(crate) use self::completion::Completion;
 use super::Engine;
 use crate::base::{Error, Request};
-use crate::comm::{OriginSide, Polling, Server, Window, WindowMessage, WindowStatus, empty};
+use crate::comm::{OriginSide, Polling, Server, Window, WindowStatus, empty};
+use crate::worker::Guarding;
 
 impl<F: Fabric> Engine<F> {
     /// Makes a new communicator that of a window. No member may use it before all have done so.
@@ -39,7 +40,7 @@ impl<F: Fabric> Engine<F> {
                 is_withdrawn: false,
             }));
         });
-        if !self.worker.view.silent.is_empty() {
+        if !self.worker.health.view.silent.is_empty() {
             self.review_windows();
         }
     }
@@ -113,7 +114,7 @@ impl<F: Fabric> Engine<F> {
     pub fn signal_ranks(&mut self, comm: CommId, ranks: &[Rank], message: WindowMessage) {
         self.with_comm(comm, |comm, worker| {
             for &rank in ranks {
-                comm.send_for_window(worker, rank, message, empty(worker));
+                comm.send_for_window(worker, rank, message, empty(worker), Guarding::Off);
             }
         });
     }

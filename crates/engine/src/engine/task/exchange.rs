@@ -15,7 +15,7 @@ use crate::base::{ErrorKind, Outcome, Request};
 use crate::comm::Comm;
 use crate::engine::Engine;
 use crate::p2p::{Pattern, SendMode};
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 const CALL: &str = "neighbourhood collective";
 
@@ -54,6 +54,7 @@ impl<F: Fabric> Engine<F> {
         kind: u8,
         sends: Vec<Subtask<F::Region>>,
         receives: Vec<Subtask<F::Region>>,
+        guarding: Guarding,
     ) -> Request {
         let deadline = StallDeadline::new(&mut self.worker, CALL);
         let exchange = self.with_comm(comm, |comm, worker| {
@@ -76,7 +77,13 @@ impl<F: Fabric> Engine<F> {
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Subtask { peer, label, buffer }| {
-                comm.send(worker, (peer, exchange_tag(number, kind, label), SendMode::Standard), buffer).0
+                comm.send(
+                    worker,
+                    (peer, exchange_tag(number, kind, label), SendMode::Standard),
+                    buffer,
+                    guarding,
+                )
+                .0
             };
             Exchange {
                 number,
@@ -169,7 +176,7 @@ impl Exchange {
 
     /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.
     fn prognosis<F: Fabric>(&self, engine: &Engine<F>, id: CommId) -> Option<Failure> {
-        let comm = engine.worker.anybody_spent.then(|| &engine.comms[&id])?;
+        let comm = engine.worker.health.anybody_spent.then(|| &engine.comms[&id])?;
         // Only in a communicator that this member has left does a part fail without closing it.
         let own = self.has_failed.then(|| comm.peer_table.blame(comm.peer_table.rank, Cause::Departed));
         let receivers = self.receivers(comm, &engine.worker).filter(|&to| comm.has_taken_all(to));
