@@ -9,7 +9,7 @@ use super::Comm;
 use crate::base::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::base::{Error, Request};
 use crate::p2p::{Claim, Pattern, SendMode, guard_of};
-use crate::worker::{PeerTable, Worker};
+use crate::worker::{Guarding, PeerTable, Worker};
 
 /// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
 /// probes is waiting too.
@@ -76,8 +76,9 @@ impl<F: Fabric> Comm<F> {
         worker: &mut Worker<F>,
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
+        guarding: Guarding,
     ) -> (Request, bool) {
-        let guard = worker.is_guarding.then(|| guard_of(&mut worker.fabric, &data));
+        let guard = (guarding == Guarding::On).then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
     }
 
@@ -277,8 +278,11 @@ impl<F: Fabric> Comm<F> {
 
     /// The prognosis, if the peer is a [departed member](Worker::departed_members).
     pub fn betrayal(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
-        let mut departed_members =
-            worker.departed_members.iter().filter_map(|&process| self.peer_table.group.rank_of(process));
+        let mut departed_members = worker
+            .health
+            .departed_members
+            .iter()
+            .filter_map(|&process| self.peer_table.group.rank_of(process));
         // Finding the request is slow, so it comes last.
         departed_members.clone().find(|&rank| self.has_sent_all(rank))?;
         self.prognosis(worker, request).filter(|failure| departed_members.any(|rank| rank == failure.culprit))

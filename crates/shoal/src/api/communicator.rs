@@ -79,12 +79,14 @@ impl<'job> Communicator<'job> {
         self.raw.job_id()
     }
 
-    /// Runs `body`. If this process learns meanwhile that it is out of the job, some thread does `work`, which must not call the library.
-    pub fn watching_for_exclusion<T>(&self, work: impl Fn() + Send + 'static, body: impl FnOnce() -> T) -> T {
-        self.job.on_exclusion(Some(Box::new(work)));
-        let result = body();
-        self.job.on_exclusion(None);
-        result
+    /// From now on this process's lease is that of the models which it [keeps](crate::link), and does not hold the process itself.
+    pub fn lend_lease(&self) {
+        self.raw.lend_lease();
+    }
+
+    /// Returns once no process that is known here to have been left out can have a lease.
+    pub fn await_lapsed_leases(&self) {
+        self.raw.await_lapsed_leases();
     }
 
     /// Whether deadlines apply now. They do not under `SHOAL_TIMEOUTS=off` or `shoal suspend-timeouts`.

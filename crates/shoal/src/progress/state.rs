@@ -51,9 +51,6 @@ pub struct State {
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
     pub next_doubtful_wait: Timespec,
-    /// See [`Runtime::on_exclusion`](super::Runtime::on_exclusion).
-    pub(super) on_exclusion: Option<Box<dyn Fn() + Send>>,
-    pub(super) has_acted_on_exclusion: bool,
     /// See [`Runtime::on_tick`](super::Runtime::on_tick).
     pub(super) on_tick: Option<Notice>,
     /// No tick is due soon enough for a timer that a caller starts.
@@ -87,8 +84,6 @@ impl State {
             copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
-            on_exclusion: None,
-            has_acted_on_exclusion: false,
             on_tick: None,
             is_dozing: true,
             passes: 0,

@@ -51,6 +51,7 @@ impl Job {
 
     fn try_to_join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
+        crate::progress::gate::follow_keepers_lease().map_err(Error::startup)?;
         init::outlet::note_given_streams();
         init::rank_monitor::watch_startup();
         let settings = match (Settings::from_env(), link::welcome()) {
@@ -126,6 +127,9 @@ impl Job {
             runtime.stop();
             std::process::exit(0);
         };
+        if settings.gate {
+            runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
+        }
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
@@ -160,7 +164,7 @@ impl Job {
 
     /// Whether this process began as a spare, or its keeper has started the model before.
     pub fn is_replacement(&self) -> bool {
-        self.is_replacement || link::pass() > 0
+        self.is_replacement || link::pass() > 0 || link::has_spare_keeper()
     }
 
     /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.

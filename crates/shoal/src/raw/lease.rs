@@ -30,6 +30,10 @@ impl Comm {
         left_out
     }
 
+    pub(crate) fn lend_lease(&self) {
+        self.runtime.lend_lease();
+    }
+
     /// A number that all the job's processes share, and no other job. It is no secret.
     pub fn job_id(&self) -> u64 {
         self.runtime.job_id

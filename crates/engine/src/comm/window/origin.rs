@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use shoal_plan::{Lane, Rank};
-use shoal_wire::{At, Buffer, Fabric, Frame, HEADER_BYTES, RmaFrame};
+use shoal_wire::{At, Buffer, Fabric, Frame, HEADER_BYTES, RmaFrame, WindowMessage};
 
-use super::{Window, WindowMessage, empty};
+use super::{Window, empty};
 use crate::base::limits::BATCH_BYTES;
 use crate::base::{Request, Requests};
 use crate::comm::Comm;
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 /// What follows a command.
 pub enum Sequel<M> {
@@ -87,6 +87,7 @@ impl<F: Fabric> Comm<F> {
         target: Rank,
         batch: Buffer<F::Region>,
         sequel: Sequel<F::Region>,
+        guarding: Guarding,
     ) {
         let parts = match sequel {
             Sequel::Nothing => {
@@ -101,7 +102,7 @@ impl<F: Fabric> Comm<F> {
             }
             Sequel::Data(data) => {
                 self.send_batch(worker, target, batch, RmaFrame::BatchBeforeData);
-                let send = self.send_for_window(worker, target, WindowMessage::Data, data);
+                let send = self.send_for_window(worker, target, WindowMessage::Data, data, guarding);
                 [send, Some(self.receive_for_window(worker, target, WindowMessage::Stored, empty(worker)))]
             }
         };
