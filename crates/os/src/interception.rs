@@ -58,7 +58,8 @@ macro_rules! imports {
 pub(crate) use imports;
 
 struct State {
-    imports: Vec<&'static Import>,
+    /// With the start of the names of the objects whose calls are wanted.
+    imports: Vec<(&'static Import, &'static str)>,
     /// The first addresses of the objects whose slots are done, and the loader's count of unloadings at that time.
     done: Vec<usize>,
     unloadings: u64,
@@ -73,26 +74,22 @@ thread_local! {
     static IS_UNSEEN: Cell<bool> = const { Cell::new(false) };
 }
 
-/// From now on the handlers see the calls of these functions.
-pub(crate) fn intercept(imports: &'static [&'static Import]) {
+/// From now on the handlers see these calls, in the objects whose names begin with `callers`. A name that comes several times
+/// stands for as many copies of its library.
+pub(crate) fn intercept(imports: &'static [&'static Import], callers: &'static str) {
     static LOOK_UP: &[&Import] = imports! {
         c"dlsym" => |_| {
             reach_new_objects();
             None
         },
     };
-    let all = || imports.iter().chain(LOOK_UP).copied();
-    objects::for_each(Listing::Locked, None, &mut |object| {
-        for import in all().filter(|import| import.real.load(Acquire) == 0) {
-            import.real.store(object.function(import.name).unwrap_or(0), Release);
-        }
-    });
     PROCESS.store(std::process::id(), Release);
     let mut state = STATE.lock().expect("nothing panics under it");
-    let is_new =
-        |new: &&Import| new.real.load(Acquire) != 0 && !state.imports.iter().any(|old| old.name == new.name);
-    let new = Vec::from_iter(all().filter(is_new));
-    state.imports.extend(new);
+    for new in imports.iter().map(|&it| (it, callers)).chain([(LOOK_UP[0], "")]) {
+        if !state.imports.iter().any(|old| ptr::eq(old.0, new.0)) {
+            state.imports.push(new);
+        }
+    }
     state.done.clear();
     drop(state);
     reach_new_objects();
@@ -102,7 +99,7 @@ pub(crate) fn intercept(imports: &'static [&'static Import]) {
 pub(crate) fn release(imports: &[&Import]) {
     let mut state = STATE.lock().expect("nothing panics under it");
     let before = state.imports.len();
-    state.imports.retain(|old| !imports.iter().any(|import| import.name == old.name));
+    state.imports.retain(|old| !imports.iter().any(|import| ptr::eq(*import, old.0)));
     if state.imports.len() == before {
         return;
     }
@@ -123,31 +120,62 @@ pub(crate) fn is_own_process() -> bool {
 
 /// No handler sees the calls that this thread makes in `work`.
 pub(crate) fn unseen<T>(work: impl FnOnce() -> T) -> T {
-    let before = IS_UNSEEN.replace(true);
+    with_sight(false, work)
+}
+
+/// For a handler that makes the call itself: the handlers see the calls in `work` again.
+pub(crate) fn seen<T>(work: impl FnOnce() -> T) -> T {
+    with_sight(true, work)
+}
+
+fn with_sight<T>(is_seen: bool, work: impl FnOnce() -> T) -> T {
+    let before = IS_UNSEEN.replace(!is_seen);
     let result = work();
     IS_UNSEEN.set(before);
     result
 }
 
 fn reach_new_objects() {
+    for_each_new_object(|state, object| {
+        for &(import, _) in state.imports.iter().filter(|it| it.0.real.load(Acquire) == 0) {
+            let is_free =
+                |address: &usize| state.copies(import.name).all(|it| it.real.load(Acquire) != *address);
+            import.real.store(object.function(import.name).filter(is_free).unwrap_or(0), Release);
+        }
+    });
+    for_each_new_object(|state, object| {
+        state.done.push(object.span().start);
+        for (name, slot) in object.imports() {
+            let is_alone = || state.copies(name).count() == 1;
+            for &(import, _) in state.imports.iter().filter(|it| it.0.name == name && object.is_named(it.1)) {
+                // One that is yet to be bound points into its own object. One that has some other function is left alone.
+                let real = import.real.load(Acquire);
+                let is_plain = |present| {
+                    real != 0 && (present == real || object.span().contains(&present) && is_alone())
+                };
+                replace(object, slot, is_plain, import.stub as usize);
+            }
+        }
+    });
+}
+
+fn for_each_new_object(mut visit: impl FnMut(&mut State, &Object)) {
     objects::for_each(Listing::Locked, None, &mut |object| {
         let mut state = STATE.lock().expect("nothing panics under it");
         if std::mem::replace(&mut state.unloadings, object.unloadings()) != object.unloadings() {
             state.done.clear();
         }
-        if state.done.contains(&object.span().start) || is_shoal(object) {
-            return;
-        }
-        state.done.push(object.span().start);
-        for (name, slot) in object.imports() {
-            if let Some(import) = state.imports.iter().find(|import| import.name == name) {
-                // One that is yet to be bound points into its own object. One that has some other function is left alone.
-                let is_plain =
-                    |present| present == import.real.load(Acquire) || object.span().contains(&present);
-                replace(object, slot, is_plain, import.stub as usize);
-            }
+        if !state.done.contains(&object.span().start) && !is_shoal(object) {
+            visit(&mut state, object);
         }
     });
+}
+
+impl State {
+    /// Those of this name whose function has been found.
+    fn copies(&self, name: &CStr) -> impl Iterator<Item = &'static Import> {
+        self.imports.iter().map(|it| it.0).filter(move |it| it.name == name && it.real.load(Acquire) != 0)
+    }
 }
 
 /// Its own shared library, and not an executable that it is linked into.

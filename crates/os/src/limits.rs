@@ -203,3 +203,7 @@ pub const CHANGED_NAMES_BYTES: usize = 1 << 20;
 /// A commit searches memory for C++'s streams in pieces that fit a core's cache. It leaves out a sanitiser's vast reservations.
 pub const SEARCH_PIECE_BYTES: usize = 256 << 10;
 pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
+
+/// An HDF5 file's undo log takes old bytes in blocks. It takes at most so many ahead of need, 16 MiB, to save syncs.
+pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
+pub const UNDO_FORESEEN_BLOCKS: usize = 1024;

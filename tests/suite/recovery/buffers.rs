@@ -69,9 +69,14 @@ fn a_commit_flushes_netcdf_in_any_format_and_mode() {
 
 #[test]
 fn a_commit_flushes_hdf5_however_it_is_linked() {
-    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["plain", "latest"]);
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["plain"]);
     assert_whole(&in_static_hdf5("stripped_hdf5_records", "-s"), &["plain", "plain idle"]);
     assert_whole(&in_static_hdf5("unexported_hdf5_records", "-Wl,--exclude-libs,ALL"), &["plain"]);
+}
+
+#[test]
+fn a_killed_writers_hdf5_file_goes_back_to_its_last_flush() {
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["latest", "uncached", "flushed"]);
 }
 
 #[test]

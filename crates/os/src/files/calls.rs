@@ -145,11 +145,14 @@ unsafe fn text<'a>(address: usize) -> &'a CStr {
 
 fn handle(call: Call) -> Option<isize> {
     changes::note(&call);
-    Some(setup::divert(call)?.unwrap_or_else(|cause| {
-        // SAFETY: a thread's `errno` is always there.
-        unsafe { *libc::__errno_location() = cause.raw_os_error().unwrap_or(libc::EIO) };
-        -1
-    }))
+    Some(setup::divert(call)?.unwrap_or_else(fail))
+}
+
+/// What a call returns for this error.
+pub fn fail(cause: std::io::Error) -> isize {
+    // SAFETY: a thread's `errno` is always there.
+    unsafe { *libc::__errno_location() = cause.raw_os_error().unwrap_or(libc::EIO) };
+    -1
 }
 
 fn look<const PATH: usize>(arguments: &mut Arguments) -> Option<isize> {

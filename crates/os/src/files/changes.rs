@@ -41,7 +41,7 @@ pub fn watch() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
         log().entries.reserve_exact(CHANGED_NAMES_BYTES);
-        intercept(CALLS);
+        intercept(CALLS, "");
     });
 }
 
@@ -125,6 +125,10 @@ pub fn sync(closed: Vec<(PathBuf, u64)>, open: &[OpenFile], spared: &OsStr) -> i
         let target = if kind == NAMED { None } else { fs::canonicalize(&path).ok() };
         if let Some(target) = &target {
             sync_contents(target, kind == MOVED_HERE, open).map_err(|cause| cannot_write(target, cause))?;
+        }
+        if kind == WRITTEN && !super::undo::is_logging() {
+            // An earlier run may have left a log under this name.
+            super::undo::forget(target.as_ref().unwrap_or(&path))?;
         }
         manifest::current().update(target.as_ref().unwrap_or(&path), before);
         let name = target.filter(|_| kind == WRITTEN).unwrap_or(path);

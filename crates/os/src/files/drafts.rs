@@ -83,6 +83,10 @@ impl Drafts {
 
     fn open(&mut self, name: Name, flags: c_int) -> Outcome {
         let Some(path) = name.resolved(true) else { return Ok(None) };
+        // The set-up is about to read what the last pass was killed in the middle of.
+        if !self.all.contains_key(&path) && super::undo::has_log(&path) {
+            mend(&path)?;
+        }
         let (is_emptied, access) = (flags & O_TRUNC != 0, flags & O_ACCMODE);
         let is_appending = access == O_WRONLY && flags & O_APPEND != 0 && !is_emptied;
         match (self.all.get(&path), self.facts_if_guarded(&path).filter(fs::Metadata::is_file)) {
@@ -247,6 +251,12 @@ impl Draft {
         let bytes = io::copy(&mut draft, &mut file)?;
         file.set_len(bytes)
     }
+}
+
+/// For a file whose writer may have been killed. It does nothing but to HDF5's.
+pub fn mend(path: &Path) -> io::Result<()> {
+    super::undo::roll_back(path)?;
+    super::hdf5_mark::clear(path)
 }
 
 /// Makes a descriptor of the program's stand for the file at `path`, with the same flags and place.

@@ -97,7 +97,9 @@ impl Libraries {
     /// Refuses a file that is of one of these formats, if no library that writes it can be found.
     pub fn check_known(&self, file: &OpenFile) -> io::Result<()> {
         let writes = |format| self.all.iter().any(|it| matches!(it, Library::Hdf5(_)) == (format == "HDF5"));
-        let Some(format) = format_of(file).filter(|&format| !writes(format)) else { return Ok(()) };
+        let Some(format) = format_of(file.descriptor).filter(|&format| !writes(format)) else {
+            return Ok(());
+        };
         let advice = format!(
             "the program hides the functions of its {format} library; close the file before each commit"
         );
@@ -125,14 +127,30 @@ impl Libraries {
 }
 
 /// By its first bytes.
-pub fn format_of(file: &OpenFile) -> Option<&'static str> {
+pub fn format_of(descriptor: c_int) -> Option<&'static str> {
     let mut magic = [0; 4];
-    rustix::io::pread(borrow(file.descriptor), &mut magic, 0).ok()?;
+    rustix::io::pread(borrow(descriptor), &mut magic, 0).ok()?;
     match &magic {
         [b'C', b'D', b'F', 1 | 2 | 5] => Some("NetCDF"),
         b"\x89HDF" => Some("HDF5"),
         _ => None,
     }
+}
+
+/// The file of an id, in the copy of HDF5 that has the function at `address`.
+///
+/// # Safety
+/// The calling thread must be one that may use that library now.
+pub unsafe fn hdf5_path(address: usize, id: i64) -> PathBuf {
+    let (mut library, mut name): (_, NameBuffer) = (None, [0; _]);
+    objects::for_each(Listing::Locked, None, &mut |object| {
+        library = library.or_else(|| object.span().contains(&address).then(|| Hdf5::inside(object))?);
+    });
+    if let Some(library) = library {
+        // SAFETY: the caller's promise, and the call is told how much room it has.
+        unsafe { (library.H5Fget_name)(id, name.as_mut_ptr().cast(), size_of::<NameBuffer>()) };
+    }
+    path_in(&name)
 }
 
 /// The same on every rank, however each has spelled it.

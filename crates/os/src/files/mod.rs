@@ -17,6 +17,7 @@ mod manifest;
 mod places;
 mod python;
 pub mod setup;
+mod undo;
 
 use std::ffi::OsStr;
 use std::os::fd::RawFd;
@@ -30,7 +31,7 @@ use self::manifest::stamp;
 use self::python::Python;
 use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
-use crate::interception::unseen;
+use crate::interception::{seen, unseen};
 use crate::limits::{REST_TIMEOUT, UNIT_TIMEOUT};
 use crate::open_files::{OpenFile, cannot_write, check, list_regular};
 
@@ -100,7 +101,8 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
     if libraries.code.is_empty() {
         return Ok(());
     }
-    let formatted = open.iter().find(|file| file.is_output() && formats::format_of(file).is_some());
+    let formatted =
+        open.iter().find(|file| file.is_output() && formats::format_of(file.descriptor).is_some());
     // A new file is empty for as long as its library has buffered all of it.
     let _hold = match formatted.or(bare.first().copied()) {
         Some(file) => hold::hold_others(&libraries.code, UNIT_TIMEOUT)
@@ -112,7 +114,8 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
         },
     };
     // SAFETY: the other threads are held outside.
-    unsafe { libraries.flush(open) }
+    seen(|| unsafe { libraries.flush(open) })?;
+    undo::end_logs(|_| true)
 }
 
 fn flush_cpp(outputs: &[OpenFile]) -> io::Result<()> {

@@ -221,7 +221,7 @@ pub fn begin_loop(
     let may_be_written = all.iter().any(|it| it.is_pending && it.file.is_writable());
     *early() = all;
     if may_be_written {
-        intercept(FIRST_USES);
+        intercept(FIRST_USES, "");
     }
     Ok(())
 }

@@ -11,9 +11,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{env, io};
 
 use super::calls::{CALLS, CALLS_OF_A_SETUP, Call};
-use super::drafts::{Draft, Drafts, Origin, reconnect};
+use super::drafts::{Draft, Drafts, Origin, mend, reconnect};
 use super::manifest::{self, HOME, Manifest, name_of, stamp};
-use super::{changes, formats, hdf5_mark, places};
+use super::{changes, formats, places, undo};
 use crate::exit::objects::{self, Listing};
 use crate::interception::{intercept, release, unseen};
 use crate::open_files::{cannot_write, list_regular};
@@ -110,7 +110,7 @@ extern "C" fn begin() {
         unsafe { env::set_var(name, value) };
     }
     *drafts() = Some(new);
-    intercept(CALLS_OF_A_SETUP);
+    intercept(CALLS_OF_A_SETUP, "");
     unsafe extern "C" {
         fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
     }
@@ -125,7 +125,7 @@ fn begin_command() {
     let is_listed = env::current_exe().is_ok_and(|path| COMMANDS.iter().any(|name| path.ends_with(name)));
     if is_listed && env::var_os(COMMANDS_VARIABLE).is_some_and(|folder| Path::new(&folder).exists()) {
         IS_COMMAND.store(true, Relaxed);
-        intercept(CALLS);
+        intercept(CALLS, "");
     }
 }
 
@@ -229,9 +229,7 @@ impl Setup {
                 let open = list_regular("".as_ref())?;
                 let paths = manifest.outputs().map(|name| HOME.join(name));
                 let mut closed = paths.filter(|path| open.iter().all(|file| file.path != *path));
-                closed.try_for_each(|path| {
-                    hdf5_mark::clear(&path).map_err(|cause| cannot_write(&path, cause))
-                })?;
+                closed.try_for_each(|path| mend(&path).map_err(|cause| cannot_write(&path, cause)))?;
             }
             self.adopt(counts)
         })
@@ -245,8 +243,10 @@ impl Setup {
             let is_adopted = counts(path, draft);
             let settled = if is_adopted {
                 draft.adopt(path)
-            } else if let Some(format) =
-                users.clone().find_map(formats::format_of).filter(|_| draft.origin == Origin::Nothing)
+            } else if let Some(format) = users
+                .clone()
+                .find_map(|it| formats::format_of(it.descriptor))
+                .filter(|_| draft.origin == Origin::Nothing)
             {
                 Err(io::Error::other(format!(
                     "{format} has made it anew before the loop, and would overwrite its records; make it inside the loop, at step 0"
@@ -279,6 +279,7 @@ impl Setup {
                 is_output(name) || manifest.as_ref().is_some_and(|it| it.outputs.contains_key(name))
             };
             places::begin_loop(&open, manifest.as_ref().map(|it| &it.places[..]), is_written)?;
+            undo::watch();
             super::note_open(&open, false);
             *manifest::current() = manifest.clone().unwrap_or_default();
             drop(self.drafts);
