@@ -6,6 +6,8 @@
  *   appends    rank 0 adds a header, and keeps its stream
  *   keeps      rank 0 writes it anew with a header, and keeps its stream. Each pass seeks
  *   publishes  the same, but it never seeks, and adds a line only after each confirmed commit
+ *   maps       rank 0 makes it anew and maps it, and the loop stores its lines there
+ *   clears     all ranks remove whatever `out` has. The loop adds its lines by MPI's own calls
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
  * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
@@ -13,13 +15,16 @@
  */
 #include "check.h"
 #include <fcntl.h>
+#include <glob.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #define SERIES "out/series"
 
 static const char *habit;
 static FILE *series;
+static char *mapped;
 
 static bool does(const char *name) { return !strcmp(habit, name); }
 static const char *setting(const char *name, const char *otherwise) { return getenv(name) ? getenv(name) : otherwise; }
@@ -35,12 +40,21 @@ static int model(void *context) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
     MPIX_Checkpoint_protect("length", &length, 1, MPI_LONG);
     if (does("derives")) check_input();
+    CHECK(!strstr(setting("LD_PRELOAD", ""), "libmpi"), "the loop's commands would load the library");
     if (rank == 0 && does("keeps")) fseek(series, length, SEEK_SET);
-    else if (rank == 0 && !does("publishes")) CHECK(!truncate(SERIES, length) || step == 0, "%m");
+    else if (rank == 0 && !does("publishes") && !does("clears") && !mapped) CHECK(!truncate(SERIES, length) || step == 0, "%m");
     while (step < 30) {
         MPI_Barrier(WORLD);
         step++;
-        if (rank == 0 && !does("publishes")) {
+        char line[8];
+        int bytes = sprintf(line, "%d\n", (int)step % 100);
+        if (mapped) {
+            memcpy(mapped + length, line, bytes), length += bytes;
+        } else if (rank == 0 && does("clears")) {
+            MPI_File file;
+            MPI_File_open(MPI_COMM_SELF, SERIES, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+            MPI_File_write_at(file, length, line, bytes, MPI_CHAR, MPI_STATUS_IGNORE), MPI_File_close(&file), length += bytes;
+        } else if (rank == 0 && !does("publishes")) {
             FILE *file = series ? series : fopen(SERIES, "a");
             length += fprintf(file, "%ld\n", step);
             series ? fflush(file) : fclose(file);
@@ -62,6 +76,9 @@ int main(int argc, char **argv) {
     if (does("commands")) CHECK(system("rm -rf out; mkdir -p out") != -1, "%m");
     if (does("removes") || does("removes_folder")) unlink(SERIES);
     if (does("removes_folder")) rmdir("out");
+    glob_t found;
+    if (does("clears") && !glob("out/*", 0, NULL, &found))
+        for (char **each = found.gl_pathv; *each; each++) remove(*each);
     mkdir("out", 0700);
     if (does("empties")) fclose(fopen(SERIES, "w"));
     if (does("truncates")) {
@@ -77,6 +94,11 @@ int main(int argc, char **argv) {
     if (rank == 0 && strstr("heads appends keeps publishes", habit)) fputs("head\n", series = fopen(SERIES, does("appends") ? "a" : "w"));
     if (series && does("heads")) fclose(series), series = NULL;
     if (series && does("appends")) fflush(series);
+    if (rank == 0 && does("maps")) {
+        int file = open(SERIES, O_RDWR | O_CREAT, 0600), bytes = 9 * 2 + 21 * 3;
+        CHECK(!ftruncate(file, bytes) && (mapped = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) != MAP_FAILED, "%m");
+        memset(mapped, ' ', bytes);
+    }
     if (rank == 0 && does("derives")) {
         FILE *input = fopen("input", "w");
         fputs(getenv("INPUT"), input), fclose(input), check_input();

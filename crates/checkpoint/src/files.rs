@@ -39,7 +39,9 @@ impl Checkpoints<'_> {
         });
         let mut standings = BTreeMap::from_iter(questions(comm, &setup)?.into_iter().map(|key| (key, 0)));
         if !standings.is_empty() {
-            for (name, standing) in Setup::standings(manifest.as_ref(), &last_stamps().map_err(of_system)?) {
+            for (name, standing) in
+                setup.standings(manifest.as_ref(), last_stamps().map_err(of_system)?.as_ref())
+            {
                 standings.entry(key(&name)).and_modify(|it| *it = (standing as u8).max(*it));
             }
             let mut greatest = Vec::from_iter(standings.values().copied());
@@ -50,7 +52,7 @@ impl Checkpoints<'_> {
             let all = [Standing::Unknown, Standing::SetUp, Standing::Output];
             all[usize::from(standings.get(&key(name)).copied().unwrap_or(0))]
         };
-        let since = comm.allreduce_one(setup.since(), Operation::Min)?;
+        let since = comm.allreduce_one(shoal_os::files::start::since(), Operation::Min)?;
         setup.settle(standing, manifest.as_ref(), since).map_err(of_system)?;
         // No rank may look at a file while another still changes it, either as it settles or in its pass.
         comm.barrier()?;
@@ -73,16 +75,13 @@ fn questions(comm: &Communicator, setup: &Setup) -> Result<BTreeSet<u64>> {
 }
 
 /// A spare has none, and nor has a keeper whose model was killed as it wrote them.
-fn last_stamps() -> io::Result<Stamps> {
-    let Some(file) = shelf::get(STAMPS)? else { return Ok(Stamps::new()) };
+fn last_stamps() -> io::Result<Option<Stamps>> {
+    let Some(file) = shelf::get(STAMPS)? else { return Ok(None) };
     let mut bytes = vec![0; file.metadata()?.len() as usize];
     file.read_exact_at(&mut bytes, 0)?;
-    Ok(postcard::from_bytes(&bytes).unwrap_or_default())
+    Ok(postcard::from_bytes(&bytes).ok())
 }
 
 fn keep(stamps: &Stamps) -> io::Result<()> {
-    if stamps.is_empty() {
-        return Ok(());
-    }
     shelf::make(STAMPS)?.write_all(&postcard::to_allocvec(stamps).expect("it is plain data"))
 }

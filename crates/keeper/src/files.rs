@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use shoal::init::settings::{Join, Resume, Settings};
 use shoal_os::exit::may_call;
-use shoal_os::files::setup::{Start, announce};
+use shoal_os::files::start::{Start, announce};
 use shoal_os::process::start_time;
 
 use crate::birth::Variables;

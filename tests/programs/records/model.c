@@ -1,5 +1,5 @@
 /* model VARIANT [THREADS]: writes a record in each step, and never flushes. Rank 0 dies once, two steps after a confirmed commit.
- * Only rank 0 writes, unless the variant's name begins with `parallel`. */
+ * Only rank 0 writes, unless the variant's name begins with `parallel`. With `early` in its name, the file is made before the loop. */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <poll.h>
@@ -69,7 +69,7 @@ static int model(void *context) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     int is_writer = rank == 0 || !strncmp(variant, "parallel", 8);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
-    if (is_writer) open_series(variant, step);
+    if (is_writer && !strstr(variant, "early")) open_series(variant, step);
     while (step < STEPS) {
         MPI_Barrier(MPI_COMM_WORLD);
 #pragma omp parallel num_threads(4) if (!strcmp(threads, "idle"))
@@ -92,6 +92,9 @@ int main(int count, char **arguments) {
     if (!strcmp(threads, "busy")) start(compute);
     if (!strcmp(threads, "sharing")) start(share);
     usleep(10000);
+    int rank;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0 && strstr(variant, "early")) open_series(variant, 0);
     MPIX_Run_resilient(model, NULL);
     is_over = 1;
     return MPI_Finalize();

@@ -25,6 +25,7 @@ void open_series(const char *variant, int step) {
         MUST(!nc_create(strstr(kind, "renamed") ? "new" : "series", mode, &file));
         MUST(!nc_def_dim(file, "time", NC_UNLIMITED, &time) && !nc_def_var(file, "level", NC_INT, 1, &time, &level));
         MUST(!nc_enddef(file));
+        if (strstr(kind, "early")) MUST(!nc_close(input));
         if (strstr(kind, "renamed")) MUST(!rename("new", "series"));
     }
 #ifdef PARALLEL

@@ -39,6 +39,7 @@ void open_series(const char *variant, int step) {
     if (kind == "moving") moving.clear(), moving.emplace_back("series", std::ios::app);
     if (kind == "derived") series = new std::ostream(derived.open("series", std::ios::app));
     if (kind == "plain" || kind == "stuck") series = new std::ofstream("series", std::ios::app);
+    if (kind == "early") series = new std::ofstream("series");
     if (kind == "large") {
         auto *large = new Large;
         large->stream.open("series", std::ios::app), series = &large->stream;
@@ -54,6 +55,7 @@ void open_series(const char *variant, int step) {
 void put_record(int step) {
     std::string line = std::to_string(101 + step).substr(1) + "\n";
     if (kind == "moving") moving.reserve(moving.capacity() + 1), series = &moving[0];
+    if (kind == "early") series->seekp(3 * step);
     if (kind == "wide") wide << line.c_str();
     else *series << line;
 }

@@ -75,6 +75,14 @@ fn a_commit_flushes_hdf5_however_it_is_linked() {
 }
 
 #[test]
+fn a_file_that_a_library_has_made_before_the_loop_keeps_its_records() {
+    assert_whole(&in_cpp(), &["early"]);
+    assert_whole(&in_netcdf(), &["classic,early", "netcdf4,early"]);
+    let in_hdf5 = build("hdf5_records", "hdf5.c", &flags_of("hdf5"));
+    assert_failed(&run(&in_hdf5, "early"), "series: the program has made it anew before the loop");
+}
+
+#[test]
 fn a_killed_writers_hdf5_file_goes_back_to_its_last_flush() {
     assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["latest", "uncached", "flushed"]);
 }

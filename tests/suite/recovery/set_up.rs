@@ -6,7 +6,8 @@ use shoal_tests::{Program, Run, built, repository};
 
 use super::checkpoints::{Site, assert_failed};
 
-const HEADLESS: [&str; 6] = ["empties", "removes", "truncates", "replaces", "removes_folder", "commands"];
+const HEADLESS: [&str; 8] =
+    ["clears", "maps", "empties", "removes", "truncates", "replaces", "removes_folder", "commands"];
 const HEADED: [&str; 4] = ["heads", "appends", "keeps", "publishes"];
 
 fn run(site: &Site, settings: &str, habit: &str, options: &str) -> Run {

@@ -8,7 +8,7 @@ use std::ptr;
 
 use libc::{AT_FDCWD, O_APPEND, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
-use super::{changes, setup};
+use super::{changes, start};
 use crate::interception::{Arguments, Import, imports};
 
 pub static CALLS: &[&Import] = imports! {
@@ -65,6 +65,10 @@ pub static CALLS_OF_A_SETUP: &[&Import] = imports! {
     c"ftruncate" => write,
     c"ftruncate64" => write,
     c"fdopen" => |arguments| write(arguments).map(|_| 0),
+    c"mmap" => map,
+    c"mmap64" => map,
+    c"posix_fallocate" => write,
+    c"posix_fallocate64" => write,
     c"sendfile" => write,
     c"sendfile64" => write,
 };
@@ -145,7 +149,7 @@ unsafe fn text<'a>(address: usize) -> &'a CStr {
 
 fn handle(call: Call) -> Option<isize> {
     changes::note(&call);
-    Some(setup::divert(call)?.unwrap_or_else(fail))
+    Some(start::divert(call)?.unwrap_or_else(fail))
 }
 
 /// What a call returns for this error.
@@ -161,6 +165,11 @@ fn look<const PATH: usize>(arguments: &mut Arguments) -> Option<isize> {
 
 fn look_at([folder, path, ..]: &mut Arguments) -> Option<isize> {
     handle(Call::Look(Name::at(*folder, path)))
+}
+
+fn map(&mut [_, _, access, flags, descriptor, _]: &mut Arguments) -> Option<isize> {
+    let may_write = access as c_int & libc::PROT_WRITE != 0 && flags as c_int & libc::MAP_SHARED != 0;
+    may_write.then(|| handle(Call::Write(descriptor as c_int)))?
 }
 
 fn write([descriptor, ..]: &mut Arguments) -> Option<isize> {

@@ -3,7 +3,7 @@
 //! A file may be closed long before the commit that covers it, and no list of the kernel's then has it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, CString, OsStr};
 use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -60,6 +60,15 @@ pub fn note(call: &Call) {
             note(NAMED, from);
             note(MOVED_HERE, to);
         }
+    }
+}
+
+/// For a file that Shoal itself has opened for writing on the program's behalf.
+pub fn note_written(path: &Path) {
+    if let Some(path) =
+        std::path::absolute(path).ok().and_then(|it| CString::new(it.as_os_str().as_bytes()).ok())
+    {
+        log().add(WRITTEN, &path);
     }
 }
 

@@ -7,18 +7,17 @@ use std::collections::BTreeMap;
 use std::ffi::{CString, c_int};
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
-use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
-use rustix::fs::{Mode, OFlags, fcntl_getfl, fstat, tell};
-use rustix::io::{FdFlags, fcntl_getfd};
+use rustix::fs::fstat;
 
 use super::calls::{Call, Name};
-use crate::descriptor::above_standard;
-use crate::open_files::{OpenFile, borrow, check, list_regular};
+use super::reconnect::reconnect;
+use crate::open_files::{borrow, list_regular};
 
 /// How a draft has begun.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,8 +58,10 @@ const SUCCESS: Outcome = Ok(Some(0));
 
 impl Drafts {
     pub fn new() -> io::Result<Self> {
+        // A job may have the `TMPDIR` of the machine that has submitted it.
+        let parent = std::env::temp_dir().canonicalize().unwrap_or_else(|_| "/tmp".into());
         Ok(Self {
-            folder: tempfile::tempdir()?,
+            folder: tempfile::tempdir_in(parent)?,
             all: BTreeMap::new(),
             own: Vec::new(),
             hidden_folders: Vec::new(),
@@ -107,6 +108,9 @@ impl Drafts {
     }
 
     fn look(&mut self, name: Name) -> Outcome {
+        if self.all.is_empty() && self.hidden_folders.is_empty() {
+            return Ok(None);
+        }
         match name.resolved(true) {
             Some(path) if self.hidden_folders.contains(&path) => {
                 Err(io::Error::from_raw_os_error(libc::ENOENT))
@@ -257,19 +261,4 @@ impl Draft {
 pub fn mend(path: &Path) -> io::Result<()> {
     super::undo::roll_back(path)?;
     super::hdf5_mark::clear(path)
-}
-
-/// Makes a descriptor of the program's stand for the file at `path`, with the same flags and place.
-pub fn reconnect(file: &OpenFile, path: &Path) -> io::Result<()> {
-    let old = borrow(file.descriptor);
-    let flags = fcntl_getfl(old)? | OFlags::CREATE | OFlags::CLOEXEC;
-    let new = above_standard(|| rustix::fs::open(path, flags, Mode::from_raw_mode(0o666)))?;
-    rustix::fs::seek(&new, rustix::fs::SeekFrom::Start(tell(old)?))?;
-    // gfortran knows a unit's file by its inode. That must not pass to a new file.
-    let _ = above_standard(|| rustix::fs::open(&file.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()))
-        .map(IntoRawFd::into_raw_fd);
-    crate::fortran_runtime::note_reconnected(file.descriptor);
-    let closing = if fcntl_getfd(old)?.contains(FdFlags::CLOEXEC) { libc::O_CLOEXEC } else { 0 };
-    // SAFETY: the number stays open, so its owner may still use and close it.
-    check(unsafe { libc::dup3(new.as_raw_fd(), file.descriptor, closing) }.min(0))
 }

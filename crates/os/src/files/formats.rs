@@ -1,6 +1,6 @@
 //! The open files of NetCDF, PnetCDF and HDF5, in every copy of those libraries that the program has loaded or linked in.
 
-use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
+use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_uint};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -8,9 +8,10 @@ use std::sync::LazyLock;
 use std::{fs, io, ptr};
 
 use super::cannot_write;
-use super::hold::Guarded;
+use super::hold::{Guarded, hold_others};
 use crate::exit::objects::{self, Executable, Listing};
 use crate::library::loaded_functions;
+use crate::limits::UNIT_TIMEOUT;
 use crate::open_files::{OpenFile, borrow};
 
 loaded_functions!(NetCdf {
@@ -19,6 +20,13 @@ loaded_functions!(NetCdf {
     fn nc_sync(c_int) -> c_int;
     fn nc_enddef(c_int) -> c_int;
     fn nc_redef(c_int) -> c_int;
+});
+
+loaded_functions!(NetCdfOpening {
+    fn nc_open(*const c_char, c_int, *mut c_int) -> c_int;
+    fn nc_create(*const c_char, c_int, *mut c_int) -> c_int;
+    fn nc_close(c_int) -> c_int;
+    fn nc_inq_grps(c_int, *mut c_int, *mut c_int) -> c_int;
 });
 
 loaded_functions!(PnetCdf {
@@ -38,6 +46,8 @@ loaded_functions!(Hdf5 {
     fn H5Fget_name(i64, *mut c_char, usize) -> isize;
     fn H5Fflush(i64, c_int) -> c_int;
 });
+
+const NC_DISKLESS: c_int = 0x8;
 
 type NameBuffer = [u8; 2 * libc::PATH_MAX as usize];
 
@@ -104,6 +114,31 @@ impl Libraries {
             "the program hides the functions of its {format} library; close the file before each commit"
         );
         Err(cannot_write(&file.path, io::Error::other(advice)))
+    }
+
+    /// Has NetCDF close the file that it has made under the name `path`, and open the one that is there, with the same id.
+    pub fn open_again(&self, path: &Path) -> io::Result<()> {
+        let _hold = hold_others(&self.code, UNIT_TIMEOUT)?;
+        for library in &self.all {
+            let Library::NetCdf(library) = *library else { continue };
+            let mut opening = None;
+            objects::for_each(Listing::Locked, None, &mut |object| {
+                let is_it = object.span().contains(&(library.nc_sync as usize));
+                opening = opening.or_else(|| is_it.then(|| NetCdfOpening::inside(object))?);
+            });
+            // SAFETY: the other threads are held outside.
+            unsafe {
+                if let Some(((_, id), opening)) =
+                    library.list(&[])?.into_iter().find(|it| it.0 == path).zip(opening)
+                    && opening.open_again(library, id as c_int, &CString::new(path.as_os_str().as_bytes())?)
+                {
+                    return Ok(());
+                }
+            }
+        }
+        Err(io::Error::other(
+            "the program has made it anew before the loop, and would overwrite its records; make it inside the loop, at step 0",
+        ))
     }
 
     /// Flushing a parallel file is a collective call. So every rank goes by kind of library and then by name, whichever files it has.
@@ -193,7 +228,6 @@ impl NetCdf {
     unsafe fn list(self, open: &[OpenFile]) -> io::Result<Vec<(PathBuf, i64)>> {
         /// HDF4, and the two kinds of remote data.
         const ONLY_READ: [c_int; 3] = [3, 5, 6];
-        const NC_DISKLESS: c_int = 0x8;
         const NC_PERSIST: c_int = 0x4000;
         const NC_INMEMORY: c_int = 0x8000;
         let (mut files, mut name): (_, NameBuffer) = (Vec::new(), [0; _]);
@@ -220,6 +254,32 @@ impl NetCdf {
             }
         }
         Ok(files)
+    }
+}
+
+impl NetCdfOpening {
+    /// Variables and dimensions keep their numbers. Groups need not, so a file that has any is left alone.
+    unsafe fn open_again(self, library: NetCdf, id: c_int, path: &CStr) -> bool {
+        const NC_WRITE: c_int = 0x1;
+        let (mut groups, mut fillers, mut next) = (0, Vec::new(), 0);
+        // SAFETY: the caller's promise, and each id is open while it is used.
+        unsafe {
+            let is_defining = (library.nc_enddef)(id) == 0;
+            if (self.nc_inq_grps)(id, &mut groups, ptr::null_mut()) != 0
+                || groups > 0
+                || (self.nc_close)(id) != 0
+            {
+                return false;
+            }
+            // A file gets the lowest free id.
+            while (self.nc_create)(c"filler".as_ptr(), NC_DISKLESS, &mut next) == 0 && next < id {
+                fillers.push(next);
+            }
+            let is_open =
+                (self.nc_close)(next) == 0 && (self.nc_open)(path.as_ptr(), NC_WRITE, &mut next) == 0;
+            fillers.into_iter().for_each(|filler| _ = (self.nc_close)(filler));
+            is_open && next == id && (!is_defining || (library.nc_redef)(id) == 0)
+        }
     }
 }
 

@@ -16,7 +16,9 @@ pub(crate) mod hold;
 mod manifest;
 mod places;
 mod python;
+mod reconnect;
 pub mod setup;
+pub mod start;
 mod undo;
 
 use std::ffi::OsStr;
@@ -25,6 +27,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::{io, mem};
 
+pub use self::changes::note_written;
 use self::formats::Libraries;
 pub use self::manifest::Manifest;
 use self::manifest::stamp;
@@ -182,6 +185,12 @@ fn sync_files(open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
 fn sync_descriptor(file: &OpenFile) -> io::Result<()> {
     // SAFETY: it takes no pointer.
     unless_pointless(check(unsafe { libc::fdatasync(file.descriptor) }))
+}
+
+/// For an error that no call can return.
+fn give_up(cause: io::Error) -> ! {
+    eprintln!("shoal: {cause}");
+    crate::process::exit_now(1)
 }
 
 fn blame(descriptor: RawFd, cause: io::Error) -> io::Error {

@@ -103,8 +103,7 @@ fn use_unit(address: usize, is_write: bool) -> Option<isize> {
 fn first_use(is_it: impl Fn(Owner) -> bool, is_write: bool) -> Option<isize> {
     if let Some(early) = early().iter_mut().find(|it| it.is_pending && is_it(it.owner)) {
         if is_write && let Err(cause) = early.go_back() {
-            eprintln!("shoal: {cause}");
-            crate::process::exit_now(1)
+            super::give_up(cause)
         }
         early.is_pending = false;
     }
