@@ -1,17 +1,18 @@
-/* Rank 1 crashes, and its first replacement raises the signal FAULT. They leave marks in the working directory. All ignore SIGTERM. */
+/* Rank 1 is lost with its keeper, and its first replacement and keeper get the signal FAULT. They leave marks in the working directory. All ignore SIGTERM. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 static int pass(void *fault) {
     int rank;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1 && open("first", O_CREAT | O_EXCL, 0600) >= 0)
-        raise(SIGKILL);
+        kill(getppid(), SIGKILL), pause();
     if (rank == 1 && open("second", O_CREAT | O_EXCL, 0600) >= 0)
-        raise(atoi(fault));
+        kill(getppid(), atoi(fault)), raise(atoi(fault));
     return MPI_Barrier(MPI_COMM_WORLD);
 }
 

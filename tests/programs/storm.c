@@ -32,7 +32,7 @@ static void strike_node(int number) {
 static void crash_soon(char occasion) {
     static bool is_doomed;
     int number = getenv("NODE_RANKS") ? SIGALRM : SIGKILL;
-    if (number != SIGKILL && getpid() != getpgrp())
+    if (number != SIGKILL && getppid() != getpgrp())
         return;
     int tally = open(getenv("TALLY"), O_WRONLY | O_APPEND);
     flock(tally, LOCK_EX);

@@ -41,3 +41,6 @@ pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
+
+/// After an outage each keeper sends the next so much, which takes a connection and packets of full size.
+pub const LOAD_BYTES: usize = 128 << 10;

@@ -20,7 +20,7 @@ use shoal::link::page::{Welcome, Word, word};
 
 use crate::birth::Births;
 use crate::input::Input;
-use crate::limits::{CRASHES, FUTILE_PASSES};
+use crate::limits::{CRASHES, FUTILE_PASSES, LOAD_BYTES};
 use crate::model::{Model, Phase, withhold_launchers_files};
 use crate::orphans::Orphans;
 use crate::pass::{Outcome, Post};
@@ -274,6 +274,17 @@ fn meet(comm: &Communicator, history: &mut History, cause: &mut Option<Reason>) 
     if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
         *cause = sharing::broadcast(comm, cause, witness)?;
     }
+    if cause.as_ref().is_some_and(|it| it.kind == Kind::Outage) {
+        load_links(comm)?;
+    }
     history.passes += 1;
+    Ok(())
+}
+
+/// A node that short packets still reach may be cut off for all other data. Only the keepers can leave it out, once they have met that too.
+fn load_links(comm: &Communicator) -> Result {
+    let (rank, size) = (comm.rank(), comm.size());
+    let (load, mut space) = (vec![0u8; LOAD_BYTES], vec![0; LOAD_BYTES]);
+    comm.exchange(&load, (rank + 1) % size, &mut space, (rank + size - 1) % size, 0)?;
     Ok(())
 }

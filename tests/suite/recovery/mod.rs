@@ -4,6 +4,7 @@
 pub mod long {
     mod checkpoints;
     mod joining;
+    mod keepers;
     mod mishaps;
     mod resilient_loop;
     mod rollback;

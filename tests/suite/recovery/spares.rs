@@ -156,7 +156,7 @@ fn an_idle_spare_obeys_sigterm_only_if_the_ranks_do() {
 
 #[test]
 fn a_rank_that_exits_with_a_failure_is_respawned() {
-    let run = relieved("exit", "--respawn").run();
+    let run = relieved("exit-by-hand", "--respawn").run();
     assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
 }
 
@@ -176,9 +176,9 @@ fn a_respawned_process_does_not_wait_for_a_job_that_has_ended() {
 fn a_range_of_ports_must_have_room_for_respawned_processes() {
     let folder = TempDir::new().unwrap();
     let options = format!("--respawn --join-dir {} --ports 10000-10011", folder.path().display());
-    let run = &relieved("exit", &options).run_on_machines(1)[0];
+    let run = &relieved("crash", &options).run_on_machines(1)[0];
     assert!(run.stderr.contains("needs 13 ports"), "{run}");
-    let run = relieved("exit", "--respawn").env("SHOAL_PORTS", "10000-10005").run();
+    let run = relieved("crash", "--respawn").env("SHOAL_PORTS", "10000-10005").run();
     assert!(run.stderr.contains("needs 12 ports"), "{run}");
 }
 
@@ -210,19 +210,18 @@ fn in_shell(lines: &str) -> (Option<i32>, String) {
 fn a_spare_that_is_rank_0_may_not_take_its_empty_input_for_the_jobs() {
     for spares in ["--spares 1", "--respawn"] {
         for (command, is_refused) in [
-            ("$RELIEVED input-before < input", true),
-            ("$RELIEVED input-inside < input", true),
-            ("$RELIEVED input-by-hand < input", true),
-            ("$RELIEVED input-by-hand < /dev/null", false),
-            ("$RELIEVED input-closed < input", true),
-            ("$RELIEVED input-unread < input", false),
-            ("$RELIEVED input-before < /dev/null", false),
-            ("env KEEP_FIRST=1 $RELIEVED input-before < input", false),
-            ("sh -c 'cat | $RELIEVED input-early' < input", true),
-            ("sh -c 'cat input - | $RELIEVED input-before' < input", true),
-            ("sh -c 'cat > in$$; exec $RELIEVED input-before < in$$' < input", true),
-            ("sh -c 'cat input - | $RELIEVED input-before' < /dev/null", false),
-            ("sh -c 'cat input | $RELIEVED input-early' < input", false),
+            ("$RELIEVED input-before-by-hand < input", true),
+            ("$RELIEVED input-inside-by-hand < input", true),
+            ("$RELIEVED input-inside-by-hand < /dev/null", false),
+            ("$RELIEVED input-closed-by-hand < input", true),
+            ("$RELIEVED input-unread-by-hand < input", false),
+            ("$RELIEVED input-before-by-hand < /dev/null", false),
+            ("env KEEP_FIRST=1 $RELIEVED input-before-by-hand < input", false),
+            ("sh -c 'cat | $RELIEVED input-early-by-hand' < input", true),
+            ("sh -c 'cat input - | $RELIEVED input-before-by-hand' < input", true),
+            ("sh -c 'cat > in$$; exec $RELIEVED input-before-by-hand < in$$' < input", true),
+            ("sh -c 'cat input - | $RELIEVED input-before-by-hand' < /dev/null", false),
+            ("sh -c 'cat input | $RELIEVED input-early-by-hand' < input", false),
         ] {
             let (status, errors) = in_shell(&format!(
                 "echo 5 > input; shoal run --timeout 120 --layout 3x1 {spares} -- {command}"
@@ -240,7 +239,6 @@ fn nor_may_it_under_other_launchers() {
     let nothing = r#"sh -c '[ $PMI_RANK = 0 ] || exec < /dev/null; exec "$@"' -"#;
     for (wrapper, way, is_refused) in [
         ("", "input-inside", true),
-        ("", "input-by-hand", true),
         (nothing, "input-inside", true),
         (nothing, "input-early", true),
         (nothing, "input-unread", false),
@@ -248,7 +246,7 @@ fn nor_may_it_under_other_launchers() {
         (r#"sh -c 'exec "$@" < /dev/null' -"#, "input-early", false),
     ] {
         let (status, errors) = in_shell(&format!(
-            "echo 5 > input; SHOAL_SPARES=1 timeout 100 {hydra} -n 4 {wrapper} $RELIEVED {way} < input >&2"
+            "echo 5 > input; SHOAL_SPARES=1 timeout 100 {hydra} -n 4 {wrapper} $RELIEVED {way}-by-hand < input >&2"
         ));
         assert_eq!(errors.contains("has read standard input"), is_refused, "{wrapper} {way}: {errors}");
         assert!(
@@ -264,7 +262,8 @@ fn a_rank_that_obeys_a_request_to_end_is_neither_respawned_nor_waited_for() {
         let (status, errors) = in_shell(&format!(
             "SIGNAL=TERM OBEY={code} shoal run --timeout 120 --layout 3x1 --respawn $RELIEVED signal"
         ));
-        assert!(status == Some(code) && errors.contains("0 spares are left"), "{status:?}: {errors}");
+        let has_gone_on = errors.contains("have joined") || errors.contains("waiting for more");
+        assert!(status == Some(code) && !has_gone_on, "{status:?}: {errors}");
     }
 }
 
@@ -397,7 +396,7 @@ fn a_rank_that_was_left_out_and_stays_stopped_is_respawned() {
 
 #[test]
 fn a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none() {
-    let job = Program::test("relieved").job("input-before").layout("1x1").options("--spares 1");
+    let job = Program::test("relieved").job("input-before-by-hand").layout("1x1").options("--spares 1");
     let runs = job.run_on_machines(4);
     assert!(runs[3].status.success() && runs[3].stdout.contains("finished"), "{}", runs[3]);
 }

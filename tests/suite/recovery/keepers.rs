@@ -1,0 +1,309 @@
+//! Keepers: what starts a model again and what is final, and what a fresh process must find as the first did.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use shoal_tests::{Job, Program, Run, built, repository};
+
+use super::checkpoints::Site;
+use crate::diagnosis::long::debugging::shoal;
+
+/// Three nodes of one rank of kept.c.
+fn kept(site: &Site, settings: &str) -> Job {
+    site.job(settings, &Program::test("kept"), "").env("SHOAL_CHECKPOINT_DIR", "").layout("3x1")
+}
+
+/// Runs `line` by bash in a new folder, with the installed tree in `PATH`, kept.c in `$MODEL` and other launchers in `$HYDRA` and `$MPIRUN`.
+fn in_shell(line: &str) -> (Option<i32>, String) {
+    let (site, prefix) = (Site::new(), built("prefix", "make"));
+    let mut shell = Command::new("timeout");
+    shell.args(["120", "bash", "-c", &format!("PATH={}/bin:$PATH; exec 2>&1; {line}", prefix.display())]);
+    shell.current_dir(site.path("")).env("MODEL", Program::test("kept").path());
+    shell.env("LD_LIBRARY_PATH", prefix.join("lib")).env("PYTHONPATH", prefix.join("lib/python"));
+    let hydra = built("mpich/bin/mpiexec.hydra", "make hydra");
+    let mpirun = built("openmpi/bin/mpirun", "make open-mpi");
+    shell.env("HYDRA", format!("{} -disable-auto-cleanup", hydra.display()));
+    shell.env(
+        "MPIRUN",
+        format!("{} --allow-run-as-root --oversubscribe --runtime-options recoverable", mpirun.display()),
+    );
+    let output = shell.output().unwrap();
+    (output.status.code(), String::from_utf8_lossy(&output.stdout).into())
+}
+
+#[track_caller]
+fn assert_prints(line: &str, texts: &[&str]) {
+    let (status, printed) = in_shell(line);
+    assert!(
+        status == Some(0) && texts.iter().all(|text| printed.contains(text)),
+        "{line}: {status:?}\n{printed}"
+    );
+}
+
+#[track_caller]
+fn assert_refused(line: &str, cause: &str) {
+    let (status, printed) = in_shell(line);
+    assert!(status == Some(1) && printed.contains(cause), "{line}: {status:?}\n{printed}");
+}
+
+fn starts(run: &Run) -> usize {
+    run.stdout.matches("a start").count()
+}
+
+#[track_caller]
+fn assert_recovers(run: &Run, cause: &str) {
+    assert!(run.status.success() && run.value("sum") == "120" && run.stderr.contains(cause), "{run}");
+}
+
+#[test]
+fn a_crash_needs_no_spare_whichever_thread_meets_it() {
+    for (harm, cause) in
+        [("segv", "killed by SIGSEGV"), ("kill", "killed by SIGKILL"), ("thread", "killed by SIGKILL")]
+    {
+        assert_recovers(&kept(&Site::new(), &format!("HARM={harm}")).run(), cause);
+    }
+}
+
+#[test]
+fn a_model_that_stays_stopped_is_started_again() {
+    assert_recovers(&kept(&Site::new(), "HARM=stop").run(), "going on from checkpoint 5");
+}
+
+#[test]
+fn a_lost_keeper_needs_a_spare() {
+    assert_recovers(
+        &kept(&Site::new(), "HARM=keeper").options("--spares 1").run(),
+        "going on from checkpoint 5",
+    );
+    let run = kept(&Site::new(), "HARM=keeper").run();
+    assert!(run.status.code() == Some(137) && run.stderr.contains("0 spares are left"), "{run}");
+}
+
+#[test]
+fn a_crash_is_outlived_under_any_launcher_and_under_none() {
+    let job = |site: &Site| site.job("HARM=segv", &Program::test("kept"), "");
+    assert_recovers(&job(&Site::new()).run_under_hydra(3), "going on from");
+    assert_recovers(&job(&Site::new()).run_under_open_mpi("", 3), "going on from");
+    for kind in ["pmi2", "pmix"] {
+        assert_recovers(
+            &job(&Site::new()).run_under_slurm(&format!("srun --mpi={kind} --ntasks=3")),
+            "going on from",
+        );
+    }
+    assert_prints("HARM=segv VICTIM=0 $MODEL", &["going on from", "sum 40"]);
+}
+
+#[test]
+fn a_crash_is_outlived_behind_a_wrapper_under_hydra_and_in_a_scripts_second_program() {
+    assert_prints("HARM=kill $HYDRA -n 3 sh -c '$MODEL; exit'", &["going on from", "sum 120"]);
+    assert_prints(
+        "shoal run --layout 3x1 --respawn -- sh -c '$MODEL && SHARE=2 HARM=kill $MODEL'",
+        &["sum 120", "sum 240"],
+    );
+}
+
+#[test]
+fn a_models_own_abort_or_exit_is_final() {
+    for (harm, status, text) in
+        [("abort", 7, "MPI_Abort was called"), ("exit", 5, "rank 1 on node node1 exited with status 5")]
+    {
+        let run = kept(&Site::new(), &format!("HARM={harm}")).options("--spares 1").run();
+        assert!(run.status.code() == Some(status) && starts(&run) == 1 && run.stderr.contains(text), "{run}");
+    }
+}
+
+#[test]
+fn a_model_that_always_crashes_is_given_up() {
+    let run = kept(&Site::new(), "HARM=segv WHEN=always").env("SHOAL_PROOF", "off").run();
+    assert!(
+        run.status.code() == Some(139) && starts(&run) == 3 && run.stderr.contains("failed 3 times"),
+        "{run}"
+    );
+}
+
+#[test]
+fn a_crash_before_the_loop_is_outlived_only_if_the_program_enters_it() {
+    for harm in ["kill", "keeper"] {
+        let settings = format!("HARM={harm} WHEN=before");
+        assert_recovers(
+            &kept(&Site::new(), &settings).options("--spares 1").run(),
+            "going on from the beginning",
+        );
+        let run = kept(&Site::new(), &format!("{settings} NO_LOOP=1")).options("--spares 1").run();
+        assert!(run.status.code() == Some(137) && starts(&run) <= 1, "{run}");
+    }
+}
+
+#[test]
+fn a_crash_after_the_loop_fails_the_job() {
+    for (harm, status) in [("segv", 139), ("keeper", 137)] {
+        let run = kept(&Site::new(), &format!("HARM={harm} WHEN=after")).options("--spares 1").run();
+        assert!(run.status.code() == Some(status) && starts(&run) == 1, "{run}");
+    }
+}
+
+#[test]
+fn a_program_that_ends_before_mpi_init_has_its_own_status() {
+    assert_prints("$MODEL 0", &["usage"]);
+    assert_prints("shoal run --layout 3x1 --spares 1 $MODEL 0", &["usage"]);
+    assert_eq!(in_shell("shoal run --layout 3x1 $MODEL 2").0, Some(2));
+    assert_refused(
+        "shoal run --layout 3x1 -- sh -c 'exec $MODEL ${PMI_RANK%[12]}'",
+        "rank 0 exited with status 0 without calling MPI_Init",
+    );
+}
+
+#[test]
+fn a_spare_has_the_environment_of_the_rank_that_it_replaces() {
+    for spares in ["--spares 1", "--respawn"] {
+        let wrapper = "sh -c '[ $PMI_RANK$SHOAL_JOIN != 1 ] || export SHARE=100; exec $MODEL'";
+        assert_prints(
+            &format!("HARM=keeper shoal run --layout 3x1 {spares} -- {wrapper}"),
+            &["going on from", "sum 4080"],
+        );
+    }
+}
+
+#[test]
+fn each_start_gets_what_the_set_up_has_read_from_standard_input() {
+    for harm in ["kill", "keeper"] {
+        let settings = format!("HARM={harm} VICTIM=0 READS=setup");
+        for input in ["< input", "< <(cat input)", "< <(cat input; until [ -e done ]; do sleep 0.1; done)"] {
+            assert_prints(
+                &format!("seq 8 9 > input; {settings} shoal run --layout 3x1 --spares 1 $MODEL {input}"),
+                &["going on from", "sum 400"],
+            );
+        }
+        for launcher in ["$HYDRA", "$MPIRUN"] {
+            let line = format!(
+                "printf '# share\\n8\\n' | {settings} SHOAL_SPARES=1 {launcher} -n 4 sh -c '[ ${{PMI_RANK:-$PMIX_RANK}} = 0 ] || exec $MODEL; exec $MODEL < <(grep -v \"#\")'"
+            );
+            assert_prints(&line.replace("sh -c", "bash -c"), &["going on from", "sum 400"]);
+        }
+    }
+}
+
+#[test]
+fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
+    assert_prints("seq 40 | READS=steps shoal run --layout 3x1 $MODEL", &["sum 900"]);
+    for harm in ["HARM=kill", "HARM=keeper VICTIM=0"] {
+        assert_refused(
+            &format!("seq 40 | {harm} READS=steps shoal run --layout 3x1 --spares 1 $MODEL"),
+            "what the steps have read from standard input",
+        );
+    }
+}
+
+#[test]
+fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
+    let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
+    assert_prints(
+        &format!(
+            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
+        ),
+        &["going on from", "sum 57"],
+    );
+}
+
+#[test]
+fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
+    assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);
+}
+
+#[test]
+fn a_python_model_is_kept_from_its_import_on() {
+    let python = built("python/bin/python", "make mpi4py");
+    let script = repository().join("tests/programs/kept.py");
+    let line =
+        format!("seq 3 500 | shoal run --layout 3x1 --spares 1 {} -B {}", python.display(), script.display());
+    assert_prints(&line, &["going on from", "level 36"]);
+    assert_prints(&format!("{line} keeper"), &["going on from", "level 36"]);
+    assert_refused(&format!("{line} steps"), "what the steps have read from standard input");
+}
+
+#[test]
+fn what_a_model_has_left_running_ends_before_it_starts_again() {
+    let site = Site::new();
+    let run = kept(&site, "HARM=kill VICTIM=0 ORPHAN=log").env("SHOAL_PROOF", "off").run_alone();
+    assert!(run.status.success(), "{run}");
+    let log = fs::read_to_string(site.path("log")).unwrap();
+    let mut writers = Vec::from_iter(log.lines());
+    writers.dedup();
+    assert!(writers.len() <= 2 && run.stderr.contains("going on from"), "{writers:?}: {run}");
+    std::thread::sleep(Duration::from_millis(200));
+    assert_eq!(
+        fs::read_to_string(site.path("log")).unwrap().lines().filter(|&it| it == writers[0]).count(),
+        log.matches(writers[0]).count()
+    );
+}
+
+#[test]
+fn openmp_binds_a_kept_model_as_it_would_any() {
+    let program = Program::fortran("kept_places", "tests/programs/kept_places.c -fopenmp");
+    let run = program.job("").env("OMP_PROC_BIND", "true").env("OMP_PLACES", "threads").run_alone();
+    assert_eq!(
+        run.value("places"),
+        rustix::thread::sched_getaffinity(None).unwrap().count().to_string(),
+        "{run}"
+    );
+}
+
+/// The processes of each rank that has said `ready`: its model and its keeper.
+fn ready(printed: &str) -> Vec<[Pid; 2]> {
+    let pids =
+        |line: &str| Vec::from_iter(line.split(' ').map(|it| Pid::from_raw(it.parse().unwrap()).unwrap()));
+    printed.lines().filter_map(|line| pids(line.strip_prefix("ready ")?).try_into().ok()).collect()
+}
+
+#[test]
+fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
+    let site = Site::new();
+    let job = kept(&site, "IDLE=1").options("--spares 1").start("ready");
+    let start = Instant::now();
+    while ready(&job.printed()).len() < 3 && start.elapsed() < Duration::from_secs(60) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let status = shoal("status --json", &job);
+    assert!(status.contains(r#""size":3"#) && !status.contains("shoal-keeper"), "{status}");
+
+    shoal("suspend-timeouts 1m", &job);
+    let ranks = ready(&job.printed());
+    ranks[0].iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    std::thread::sleep(Duration::from_secs(10));
+    ranks[0].iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+
+    for [_, keeper] in ranks {
+        kill_process(keeper, Signal::USR2).unwrap();
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    kill_process(Pid::from_raw(job.pid().cast_signed()).unwrap(), Signal::USR2).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let (status, printed) = job.end_with(Signal::USR1);
+    assert!(
+        status.success() && printed.matches("has heard 2.").count() == 3 && !printed.contains("going on"),
+        "{printed}"
+    );
+}
+
+#[test]
+fn spares_do_not_replace_ranks_that_obey_sigterm_under_another_launcher() {
+    let line = format!(
+        "SHOAL_SPARES=2 $HYDRA -n 4 {} > log 2>&1 & until grep -qx 'step 3' log; do sleep 0.1; done; kill $!; wait $!; status=$?; cat log; exit $status",
+        Program::test("obedient").path().display()
+    );
+    let (status, printed) = in_shell(&line);
+    assert!(
+        status != Some(124) && !printed.contains("step 30") && !printed.contains("going on"),
+        "{status:?}: {printed}"
+    );
+}
+
+#[test]
+fn the_report_is_the_models() {
+    assert_prints(
+        "SHOAL_TRACE=trace.json HARM=kill shoal run --layout 3x1 $MODEL && grep -qi allreduce trace.json && ! grep -qi rebuild trace.json",
+        &["sum 120"],
+    );
+}
