@@ -2,10 +2,12 @@
 
 #[path = ""]
 pub mod long {
+    mod buffers;
     mod checkpoints;
     mod joining;
     mod keepers;
     mod mishaps;
+    mod moved_arrays;
     mod resilient_loop;
     mod rollback;
     mod saving;

@@ -1,20 +1,24 @@
 //! The agent by itself, where the simulator's soak is a poor instrument.
 
-mod budget;
 mod cluster;
 mod crowds;
-mod delays;
 mod error_broadcasts;
-mod finalizing;
 mod grid;
-mod losses;
-mod paused;
 mod races;
-mod reach;
-mod routes;
-mod second_reader;
-mod suspensions;
 mod votes;
+
+#[path = ""]
+mod long {
+    mod budget;
+    mod delays;
+    mod finalizing;
+    mod losses;
+    mod paused;
+    mod reach;
+    mod routes;
+    mod second_reader;
+    mod suspensions;
+}
 
 use fastrand::Rng;
 use shoal_plan::Node;
