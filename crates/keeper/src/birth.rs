@@ -15,45 +15,21 @@ use crate::{Error, Result, sharing};
 
 pub type Variables = BTreeMap<OsString, OsString>;
 
-/// How the names begin of the variables that describe a launcher or a host. A spare keeps its own.
-const LOCAL: &[&str] = &[
-    "PMI_",
-    "PMIX_",
-    "OMPI_",
-    "PRTE_",
-    "OPAL_",
-    "HYDRA_",
-    "MPI_LOCAL",
-    "MPIR_CVAR_CH3_INTERFACE_HOSTNAME",
-    "SLURM",
-    "SRUN_",
-    "FLUX_",
-    "PBS_",
-    "LSB_",
-    "SHOAL_",
-    "SSH_",
-    "XDG_",
-    "DBUS_",
-    "DISPLAY",
-    "KRB5CCNAME",
-    "HOSTNAME",
-    "TMPDIR",
-    "PWD",
-    "OLDPWD",
-    "CUDA_VISIBLE_DEVICES",
-    "ROCR_VISIBLE_DEVICES",
-    "HIP_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL",
-    "ZE_AFFINITY_MASK",
-    "OMP_PLACES",
-    "GOMP_CPU_AFFINITY",
-];
+/// The variables that describe a launcher or a host, or lead to the code that a spare was admitted with. It keeps its own.
+/// A name that ends in `*` stands for all that begin so.
+const LOCAL: &str = "PMI_* PMIX_* OMPI_* PRTE_* OPAL_* HYDRA_* MPI_LOCAL* MPIR_CVAR_CH3_* SLURM* SRUN_* FLUX_* PBS_* LSB_* SHOAL_* \
+    SSH_* XDG_* DBUS_* DISPLAY KRB5CCNAME HOSTNAME TMPDIR PWD OLDPWD \
+    CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES HIP_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK OMP_PLACES GOMP_CPU_AFFINITY \
+    PATH LD_LIBRARY_PATH LD_PRELOAD PYTHONPATH PYTHONHOME";
 
 /// The variables in which launchers give a process its rank. A model finds its own there, whichever process its keeper is.
 const RANKS: [&str; 3] = ["OMPI_COMM_WORLD_RANK", "PMIX_RANK", "SLURM_PROCID"];
 
 fn is_local(name: &OsString) -> bool {
-    LOCAL.iter().any(|start| name.as_encoded_bytes().starts_with(start.as_bytes()))
+    LOCAL.split(' ').any(|local| match local.strip_suffix('*') {
+        Some(start) => name.as_encoded_bytes().starts_with(start.as_bytes()),
+        None => name == local,
+    })
 }
 
 /// How a rank's variables differ from rank 0's. `None` stands for one that it lacks.

@@ -178,9 +178,10 @@ fn each_start_gets_what_the_set_up_has_read_from_standard_input() {
         }
         for launcher in ["$HYDRA", "$MPIRUN"] {
             let line = format!(
-                "printf '# share\\n8\\n' | {settings} SHOAL_SPARES=1 {launcher} -n 4 sh -c '[ ${{PMI_RANK:-$PMIX_RANK}} = 0 ] || exec $MODEL; exec $MODEL < <(grep -v \"#\")'"
+                "printf '# share\\n8\\n' | {settings} SHOAL_SPARES=1 {launcher} -n 4 bash -c '[ ${{PMI_RANK:-$PMIX_RANK}} = 0 ] || exec $MODEL; exec $MODEL < <(grep -m 1 -v \"#\")'"
             );
-            assert_prints(&line.replace("sh -c", "bash -c"), &["going on from", "sum 400"]);
+            // These launchers count a lost process against the job.
+            assert_prints(&format!("{line} || [ {harm} = keeper ]"), &["going on from", "sum 400"]);
         }
     }
 }

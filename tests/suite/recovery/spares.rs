@@ -276,7 +276,7 @@ def model() -> None:
     if os.environ['PMI_RANK'] == '1' and not os.environ.get('SHOAL_JOIN'):
         with open(__file__, 'a') as script:
             script.write(os.environ['EDIT'])
-        os.kill(os.getpid(), 9)
+        os.kill(os.getppid(), 9)
     MPI.COMM_WORLD.Barrier()
 shoal_checkpoint.run_resilient(model)
 ";
@@ -442,10 +442,10 @@ fn no_launcher_waits_once_the_ranks_of_all_machines_have_died() {
 }
 
 /// Starts a job of `lost_twice.c` in the background as `$first`, and waits until it lacks a spare.
-fn after_first_loss(lines: &str) -> (Option<i32>, String) {
+fn after_first_loss(fault: i32, lines: &str) -> (Option<i32>, String) {
     in_shell(&format!(
         "MODEL={}; await() {{ until grep -qs \"$1\" $2; do kill -0 $first || exit 99; sleep 0.1; done; }}
-        shoal run --timeout 90 --layout 3x1 --join-dir join $MODEL 2> errors & first=$!
+        FAULT={fault} shoal run --timeout 90 --layout 3x1 --join-dir join $MODEL 2> errors & first=$!
         trap 'cat errors >&2' EXIT
         await 'too few spares' errors
         {lines}",
@@ -456,7 +456,8 @@ fn after_first_loss(lines: &str) -> (Option<i32>, String) {
 #[test]
 fn a_node_that_has_joined_respawns_its_only_rank_if_that_stays_stopped() {
     let (status, errors) = after_first_loss(
-        "FAULT=19 shoal run --timeout 90 --join --respawn --join-dir join -n 1 $MODEL && wait $first",
+        19,
+        "shoal run --timeout 90 --join --respawn --join-dir join -n 1 $MODEL && wait $first",
     );
     assert!(status == Some(0) && errors.contains("killing it to respawn it"), "{status:?}: {errors}");
 }
@@ -464,7 +465,8 @@ fn a_node_that_has_joined_respawns_its_only_rank_if_that_stays_stopped() {
 #[test]
 fn sigterm_ends_the_wait_for_new_spares_after_a_crash_on_a_node_that_has_joined() {
     let (status, errors) = after_first_loss(
-        "FAULT=9 shoal run --timeout 90 --join --join-dir join -n 1 $MODEL
+        9,
+        "shoal run --timeout 90 --join --join-dir join -n 1 $MODEL
         until [ $(grep -c 'too few spares' errors) = 2 ]; do kill -0 $first || exit 99; sleep 0.1; done
         kill $first; wait $first",
     );
