@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 use std::{env, fs, io};
@@ -16,15 +16,21 @@ use crate::launch::{start_bound, start_with_file_limit};
 
 struct Beginning {
     directory: Option<PathBuf>,
+    directory_identity: Option<(u64, u64)>,
     file_limit: Rlimit,
     input_position: u64,
 }
 
 static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
     directory: env::current_dir().ok(),
+    directory_identity: identity("."),
     file_limit: getrlimit(Resource::Nofile),
     input_position: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
 });
+
+fn identity(path: impl AsRef<Path>) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().map(|it| (it.dev(), it.ino()))
+}
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -52,15 +58,15 @@ pub fn environment() -> io::Result<Vec<(OsString, OsString)>> {
 /// Runs the same executable, even if its file has been replaced, with the same arguments, directory, limits and processors.
 pub fn command() -> Command {
     const OWN: &str = "/proc/self/exe";
-    let identity = |path: &PathBuf| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
     // The second gives the child the name `exe`.
-    let path = env::current_exe().ok().filter(|path| identity(path) == identity(&OWN.into()));
+    let path = env::current_exe().ok().filter(|path| identity(path) == identity(OWN));
     let mut command = Command::new(path.unwrap_or_else(|| OWN.into()));
     if let [name, rest @ ..] = arguments::original() {
         command.arg0(name).args(rest);
     }
+    // Unless the program has left it, the directory is inherited, since it may have been renamed.
     if let Some(directory) =
-        BEGINNING.directory.as_ref().filter(|&it| env::current_dir().is_ok_and(|now| now != *it))
+        BEGINNING.directory.as_ref().filter(|_| identity(".") != BEGINNING.directory_identity)
     {
         command.current_dir(directory);
     }

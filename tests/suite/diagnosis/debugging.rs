@@ -239,14 +239,13 @@ fn timeouts_can_be_suspended_while_an_idle_spare_is_silent() {
     assert!(!job.printed().contains("answer again"), "{}", job.printed());
 }
 
-fn recovered_tidal(layout: &str, options: &str) -> Running {
-    let job = Program::build("examples/tidal").job("--steps 100000000 --survive --checkpoint-every 200");
-    job.layout(layout).options(options).start("going on from")
+fn recovered_by_hand(layout: &str, options: &str) -> Running {
+    Program::test("straggling").job("").layout(layout).options(options).start("the spare has stepped")
 }
 
 #[test]
 fn a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped() {
-    let job = Program::test("straggling").job("").layout("3x2").options("--spares 1");
+    let job = Program::test("straggling").job("stops").layout("3x2").options("--spares 1");
     let screen = shoal("status", &job.start("the spare has stepped"));
     assert!(screen.starts_with("STRAGGLER: rank 2 ") && screen.contains("left out"), "{screen}");
 }
@@ -254,7 +253,7 @@ fn a_stopped_rank_that_was_replaced_does_not_make_the_job_stopped() {
 /// Their paths to each other would pass for the host's link.
 #[test]
 fn a_respawned_process_is_not_timed_beside_its_host() {
-    let status = shoal("status --json", &recovered_tidal("3x2", "--respawn --fault kill:rank=5@1s"));
+    let status = shoal("status --json", &recovered_by_hand("3x2", "--respawn --fault kill:rank=5@1s"));
     let nodes = serde_json::from_str::<serde_json::Value>(&status).unwrap()["nodes"].take();
     let on_host = Vec::from_iter(nodes.as_array().unwrap().iter().filter(|node| node["name"] == "node2"));
     assert!(
@@ -268,7 +267,7 @@ fn a_respawned_process_is_not_timed_beside_its_host() {
 fn the_tools_say_so_if_the_file_of_a_node_that_has_joined_is_missing() {
     let directory = tempfile::tempdir().unwrap();
     let options = format!("--respawn --join-dir {} --fault kill:rank=1@1s", directory.path().display());
-    let job = recovered_tidal("3x3", &options);
+    let job = recovered_by_hand("3x3", &options);
     shoal("suspend-timeouts 1h", &job);
     std::fs::remove_file(directory.path().join("node-3")).unwrap();
     let oldest = output(Command::new("pgrep").args(["--oldest", "--parent", &proxy_of(&job)]));

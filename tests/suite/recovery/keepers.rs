@@ -227,7 +227,7 @@ fn a_python_model_is_kept_from_its_import_on() {
 #[test]
 fn what_a_model_has_left_running_ends_before_it_starts_again() {
     let site = Site::new();
-    let run = kept(&site, "HARM=kill VICTIM=0 ORPHAN=log").env("SHOAL_PROOF", "off").run_alone();
+    let run = kept(&site, "HARM=segv VICTIM=0 ORPHAN=log").env("SHOAL_PROOF", "off").run_alone();
     assert!(run.status.success(), "{run}");
     let log = fs::read_to_string(site.path("log")).unwrap();
     let mut writers = Vec::from_iter(log.lines());
