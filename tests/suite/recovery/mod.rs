@@ -4,6 +4,7 @@
 pub mod long {
     mod buffers;
     mod checkpoints;
+    mod gate;
     mod joining;
     mod keepers;
     mod mishaps;

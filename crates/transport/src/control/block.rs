@@ -1,7 +1,7 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: beat, report, two queues, life | buffers ...
+//! | lease, clock | view, news | for each process: beat, report, two queues, life | grants | buffers ...
 //! ```
 //! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
@@ -17,8 +17,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_agent::Vitals;
-use shoal_os::{Region, life};
+use shoal_agent::{Grant, Vitals};
+use shoal_os::{Region, gate, life};
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
@@ -40,6 +40,8 @@ const TAKEOVERS: usize = IS_RUNG + 8;
 const VIEW: usize = 2 * LINE_BYTES;
 /// Until when the job's owner has suspended its timeouts, in milliseconds on the node's clock.
 const SUSPENSION: usize = 3 * LINE_BYTES;
+/// Whether decisions wait for the leases of processes that were left out.
+const AWAITS_LEASES: usize = SUSPENSION + 8;
 /// The futex on which heartbeat threads sleep.
 const NEWS: usize = 4 * LINE_BYTES;
 const PROCESSES: usize = 5 * LINE_BYTES;
@@ -49,6 +51,9 @@ const PROCESSES: usize = 5 * LINE_BYTES;
 const BEAT: usize = 0;
 const REPORT: usize = 8;
 const LIFE: usize = LINE_BYTES - life::BYTES;
+
+/// What a process's [grant](Block::grant_word) holds once it is evicted.
+const EVICTED: u64 = u64::MAX;
 
 /// The latest [control messages](super::messages) to a process from the holder, and from it to the holder.
 /// Each adds one to the queue's version.
@@ -69,7 +74,7 @@ pub struct Block {
 
 impl Block {
     pub fn create(locals: usize) -> io::Result<Self> {
-        let block = Self { arena: Arena::create(locals, PROCESSES + locals * LINE_BYTES)?, locals };
+        let block = Self { arena: Arena::create(locals, line(locals) + locals * size_of::<u64>())?, locals };
         // Beats and turns fall on multiples of the node's clock. If they do so by the wall clock too, all nodes of a job
         // are disturbed at the same instant, and a job that steps pays once for all of them.
         let phase_ns = read_clock(ClockId::Realtime).as_nanos() % HEARTBEAT_PERIOD.as_nanos();
@@ -107,6 +112,14 @@ impl Block {
         Duration::from_millis(self.word(SUSPENSION).load(Relaxed)).saturating_sub(self.now())
     }
 
+    pub fn set_awaits_leases(&self) {
+        self.word(AWAITS_LEASES).store(1, Relaxed);
+    }
+
+    pub fn awaits_leases(&self) -> bool {
+        self.word(AWAITS_LEASES).load(Relaxed) != 0
+    }
+
     /// What a process's heartbeat thread [holds](life::hold).
     pub fn life(&self, local: usize) -> Region {
         self.arena.mapped.slice(line(local) + LIFE, life::BYTES)
@@ -133,6 +146,27 @@ impl Block {
 
     pub fn all_vitals(&self) -> Vec<Vitals> {
         (0..self.locals).map(|local| self.vitals(local)).collect()
+    }
+
+    /// Takes what the agent has granted to a process. A deposed holder that does so late takes nothing back.
+    pub fn grant(&self, local: usize, grant: Grant) {
+        let word = match grant {
+            Grant::Until(end) => end.as_nanos() as u64,
+            Grant::Evicted => EVICTED,
+        };
+        self.grant_word(local).fetch_max(word, SeqCst);
+    }
+
+    /// A process's own lease, as its [gate] takes it. It lasts at least while timeouts are suspended, since nobody is evicted then.
+    pub fn granted(&self, local: usize) -> u64 {
+        match self.grant_word(local).load(SeqCst) {
+            EVICTED => gate::EVICTED,
+            end_ns => {
+                let suspended_until = Duration::from_millis(self.word(SUSPENSION).load(Relaxed));
+                let end = self.clock_origin() + Duration::from_nanos(end_ns).max(suspended_until);
+                end.as_nanos().try_into().unwrap_or(gate::ENDLESS)
+            }
+        }
     }
 
     /// Replaces a process's report. Returns whether the caller must ring the agent's eventfd.
@@ -287,6 +321,11 @@ impl Block {
     fn spread_news(&self, sleepers: i32, bits: NonZeroU32) {
         self.news_futex().fetch_add(1, SeqCst);
         let _ = futex::wake_bitset(self.news_futex(), Flags::empty(), sleepers as u32, bits);
+    }
+
+    /// The latest end of a process's own lease, in nanoseconds on the node's clock. It only grows.
+    fn grant_word(&self, local: usize) -> &AtomicU64 {
+        self.word(line(self.locals) + local * size_of::<u64>())
     }
 
     fn news_futex(&self) -> &AtomicU32 {
