@@ -72,8 +72,8 @@ static int model(void *unused) {
         sum += number;
         if (++step % 5 == 0)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
-        if (step == 8 && rank == 0)
-            puts("at step 8");
+        if (rank == 0 && is("READS", "some"))
+            printf("at step %d\n", step);
         if (step == 25 && getenv("IDLE")) {
             MPI_Barrier(MPI_COMM_WORLD);
             printf("ready %d %d\n", getpid(), getppid());

@@ -1,9 +1,10 @@
-/* Adds up the ranks' SHARE. Rank 1 first raises the signal HARM, if that is set. */
+/* Adds up the ranks' SHARE. Rank 1 and its keeper first get the signal HARM, if that is set. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 static int rank, sum;
 
@@ -12,7 +13,7 @@ static int pass(void *unused) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPIX_Is_replacement(&is_replacement);
     if (rank == 1 && !is_replacement && getenv("HARM"))
-        raise(atoi(getenv("HARM")));
+        kill(getppid(), atoi(getenv("HARM"))), raise(atoi(getenv("HARM")));
     return MPI_Allreduce(&share, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
 }
 
