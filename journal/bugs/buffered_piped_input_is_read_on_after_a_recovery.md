@@ -16,6 +16,8 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 
 ## Still open
 
-- **Any other buffer**, such as [Python's](../../tests/known/buffered_piped_input_is_read_on_after_a_recovery). A read from it calls neither the kernel nor C's streams. It only moves an index in memory that the program has not protected, as any forgotten counter does.
+- **Any other buffer**, such as [Python's](../../tests/suite/recovery/keepers.rs). A read from it calls neither the kernel nor C's streams. It only moves an index in memory that the program has not protected, as any forgotten counter does.
 - **Fortran's buffer**, if it held all the rest of a closed pipe before the loop. That takes a rest of at most 80 bytes. From outside the runtime, it looks like an input that was always empty.
   Telling them apart by whether unit 5 had met the end was tried, and undone: an independent trial showed that it refused a model which looks for an optional namelist. `each_pass_may_read_a_pipe_that_was_empty_from_the_start` holds that model.
+
+In the resilient loop, [the keeper](../keeper.md) has since mended what is called open here.

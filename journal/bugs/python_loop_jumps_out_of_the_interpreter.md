@@ -12,4 +12,6 @@ Found by a model that wrote none of the code, testing the clients.
 
 **Cost.** None.
 
-**Still open.** [Such a job does not recover](../../tests/known/fatal_handler_ends_pythons_loop). Returning the error was rejected: a kernel that checks no codes, and repeats a sum until it converges, would hang.
+**Still open.** [Such a job does not recover](../../tests/suite/recovery/keepers.rs). Returning the error was rejected: a kernel that checks no codes, and repeats a sum until it converges, would hang.
+
+In the resilient loop, [the keeper](../keeper.md) has since mended what is called open here.

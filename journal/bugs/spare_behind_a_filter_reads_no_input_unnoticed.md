@@ -12,5 +12,7 @@
 
 **Cost.** A wrapper that reads the job's input and drops it, as `ssh` does, cannot be told from a filter. Its job now fails if rank 0 is replaced, unless it is launched with `< /dev/null`. A spare has two more descriptors, and the ticket one more byte.
 
-**Still open** under other launchers ([test](../../tests/known/spare_behind_a_filter_reads_no_input_unnoticed)). There a spare's wrapper has `/dev/null` or an empty pipe, which keep no trace of a read, and it reads before any code of Shoal's runs.
+**Still open** under other launchers ([test](../../tests/suite/recovery/keepers.rs)). There a spare's wrapper has `/dev/null` or an empty pipe, which keep no trace of a read, and it reads before any code of Shoal's runs.
 So `DEPTH=$(cat) ./model` looks to the library just as `DEPTH=$(cat file) ./model` does, which is right. The only evidence left is that the ranks' variables differ, and [comparing those was tried](what-launchers-do-not-tell.md).
+
+In the resilient loop, [the keeper](../keeper.md) has since mended what is called open here.

@@ -4,7 +4,7 @@ A model that wrote none of the code found these, in the journal and by testing l
 
 ## Open, since no fix is known
 
-**A spare takes a rank of another role, if only a variable or an input file makes the roles differ** ([test](../../tests/known/spare_takes_a_role_that_a_variable_chose)). The same goes for a newcomer.
+**A spare takes a rank of another role, if only a variable or an input file makes the roles differ** ([test](../../tests/suite/recovery/keepers.rs)). The same goes for a newcomer.
 Ranks that are alike differ in variables too, such as a GPU's number or a scratch folder, so to compare them all would refuse jobs that run right. Nor can Shoal compare those that the program reads: a spare has read none yet, and a program may read its own scratch folder.
 The program, its libraries, its arguments and its folder are compared. `SHOAL_ROLE` is for the rest.
 No comparison can be complete: a program may choose its role by the launcher's own variable for its rank, which differs for every spare.
