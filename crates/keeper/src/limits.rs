@@ -9,6 +9,9 @@ pub const CRASHES: u32 = 3;
 /// The same for faults of any kind. These are then such that starting again does not mend them.
 pub const FUTILE_PASSES: u32 = 10;
 
+/// Once one model has died of SIGKILL, the others get so long to die of it too, which would end the job. Such a recovery takes that much longer.
+pub const KILLING_TIME: Duration = Duration::from_millis(200);
+
 /// While the keepers wait for new spares: how often each looks whether a node has joined, and how often all try to rebuild
 /// anyway, since a silent spare may answer again.
 pub const NEWCOMER_POLL: Duration = Duration::from_millis(20);
@@ -41,3 +44,6 @@ pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
+
+/// After an outage each keeper sends the next so much, which takes a connection and packets of full size.
+pub const LOAD_BYTES: usize = 128 << 10;

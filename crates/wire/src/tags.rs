@@ -17,6 +17,7 @@ const KIND_BITS: Tag = 0xff << u16::BITS;
 /// would need 268 million collectives under way at once.
 const NUMBER_BITS: Tag = RANGE - (1 << u32::BITS);
 
+/// The tag of one message of the neighbourhood collective with this number.
 pub fn exchange_tag(number: u64, kind: u8, label: u16) -> Tag {
     FIRST_OWN_TAG + ((number << u32::BITS) & NUMBER_BITS) + (Tag::from(kind) << u16::BITS) + Tag::from(label)
 }
@@ -41,4 +42,21 @@ pub fn invitation_tag(tag: Tag) -> Tag {
 /// The tag of a partitioned message itself.
 pub fn channel_tag(number: u64) -> Tag {
     FIRST_OWN_TAG + 3 * RANGE + number
+}
+
+/// What a message on a window's communicator is for. Each has a tag of its own.
+#[derive(Clone, Copy)]
+pub enum WindowMessage {
+    /// The result of a batch.
+    Reply,
+    /// The data of a long put.
+    Data,
+    /// That data is in the window.
+    Stored,
+    /// A target has opened an exposure epoch.
+    Posted,
+    /// An origin has ended its access epoch.
+    Completed,
+    /// Nobody sends this. A receive for it has the engine watch a rank.
+    Never,
 }

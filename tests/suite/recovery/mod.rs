@@ -4,7 +4,9 @@
 pub mod long {
     mod buffers;
     mod checkpoints;
+    mod gate;
     mod joining;
+    mod keepers;
     mod mishaps;
     mod moved_arrays;
     mod resilient_loop;

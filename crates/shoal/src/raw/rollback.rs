@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use shoal_engine::Backlog;
+use shoal_engine::{Backlog, Guarding};
 
 use super::{Act, Action, Comm, Job, Request, Result};
 
@@ -21,10 +21,6 @@ pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
 }
 
 impl Job {
-    pub(crate) fn on_exclusion(&self, work: Option<Box<dyn Fn() + Send>>) {
-        self.runtime.on_exclusion(work);
-    }
-
     /// Like [`detach`](Self::detach), but nothing hears of the request's error.
     pub fn discard(&self, request: Request) {
         if let Some(request) = request.0 {
@@ -83,7 +79,7 @@ impl Comm {
     pub(crate) fn start_on_own_memory(&self, action: Action) -> Request {
         let mut locked = self.runtime.lock_engine();
         locked.note(self.comm, action.call_kind(&locked, self.comm));
-        let request = action.start(&mut locked, self.comm);
+        let request = action.start(&mut locked, self.comm, Guarding::Off);
         locked.end();
         request
     }
