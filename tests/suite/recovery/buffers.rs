@@ -69,9 +69,22 @@ fn a_commit_flushes_netcdf_in_any_format_and_mode() {
 
 #[test]
 fn a_commit_flushes_hdf5_however_it_is_linked() {
-    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["plain", "latest"]);
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["plain"]);
     assert_whole(&in_static_hdf5("stripped_hdf5_records", "-s"), &["plain", "plain idle"]);
     assert_whole(&in_static_hdf5("unexported_hdf5_records", "-Wl,--exclude-libs,ALL"), &["plain"]);
+}
+
+#[test]
+fn a_file_that_a_library_has_made_before_the_loop_keeps_its_records() {
+    assert_whole(&in_cpp(), &["early"]);
+    assert_whole(&in_netcdf(), &["classic,early", "netcdf4,early"]);
+    let in_hdf5 = build("hdf5_records", "hdf5.c", &flags_of("hdf5"));
+    assert_failed(&run(&in_hdf5, "early"), "series: the program has made it anew before the loop");
+}
+
+#[test]
+fn a_killed_writers_hdf5_file_goes_back_to_its_last_flush() {
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["latest", "uncached", "flushed"]);
 }
 
 #[test]
