@@ -24,6 +24,7 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
 - **A model that commits at the top of its loop** commits the restored state again at once. That commit is no place for a verdict, so the record is carried over to it.
 - **An array that is named again may be elsewhere between commits.** The old address may hold anything, and not the same after a restart. Such an array can pass a look, but can fail only at a commit.
 - **The main job has a transpose in flight at every step.** So it is not enough to look only when no request is active. The library notes where each request writes, while it watches.
+- **A step's number may share a structure with a sum that goes wrong.** The structure as a whole would then never match, and nothing be compared. So counters are words, not arrays.
 - **A sum of the values cannot tell rounding from an error** in a field whose land points hold 1e36. The digest sums the bits instead, which measures in units of the last place.
 - **A clock cannot keep the budget.** On a busy machine it charges the record for the time that others had the core. Costs are reckoned from the counts of calls and bytes.
 

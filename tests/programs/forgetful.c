@@ -4,6 +4,7 @@
 #include <mpi.h>
 #include <signal.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -16,10 +17,18 @@
 enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
 
 static char **habits;
-static int rank, size, crash_at = -1, step, restarts;
+static int rank, size, crash_at = -1, restarts;
 static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
 static double push, soil, total, seconds;
-static long rainfall, order, clock_s, *mapped;
+typedef struct {
+    long rainfall;
+    int step;
+    char ballast[1000];
+} State;
+static State state;
+#define rainfall state.rainfall
+#define step state.step
+static long order, clock_s, *mapped;
 static struct {
     char kind;
     double depth;
@@ -54,6 +63,10 @@ static void fill_halo(void) {
 }
 
 static void protect(void) {
+    if (has("one_structure") || has("large_structure")) {
+        MPIX_Checkpoint_protect("state", &state, has("one_structure") ? offsetof(State, ballast) : sizeof state, MPI_BYTE);
+        return;
+    }
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("height", height, CELLS + 1, MPI_DOUBLE);
     MPIX_Checkpoint_protect("speed", speed, has("forgets_speed") ? 0 : CELLS, MPI_DOUBLE);

@@ -120,6 +120,13 @@ fn forgotten_state_is_refused_whatever_the_shape_of_the_loop() {
 }
 
 #[test]
+fn the_step_may_share_a_structure_with_what_goes_wrong() {
+    for habit in ["one_structure", "large_structure", "one_structure silent"] {
+        c().assert_refused("CRASHES=17", &format!("forgets_position {habit}"), "state");
+    }
+}
+
+#[test]
 fn forgotten_state_is_refused_in_fortran_and_python() {
     fortran().assert_refused("CRASHES=17", "forgets_speed", "height");
     fortran().assert_refused("CRASHES=17", "forgets_position", "speed");

@@ -66,8 +66,7 @@ impl Check {
         // One is enough. Another may be a timer, or be wrong by now.
         let reached =
             |&place: &usize| counters(place).is_some_and(|it| it.iter().any(|it| changed.contains(it)));
-        let is_past =
-            |then: &Counter| all.iter().any(|now| now.name == then.name && now.changes >= then.changes);
+        let is_past = |then: &Counter| all.iter().any(|now| now.is(then) && now.changes >= then.changes);
         let place = self.ahead.iter().copied().find(reached);
         self.ahead.retain(|&it| Some(it) != place && !counters(it).is_some_and(|it| it.iter().all(is_past)));
         place
@@ -75,8 +74,7 @@ impl Check {
 
     /// The same for a commit. A model that commits by the clock may do so at another step.
     pub fn reach_commit(&self, all: &[Counter]) -> Option<usize> {
-        let is_same =
-            |then: &Counter| all.iter().any(|now| (&now.name, &now.value) == (&then.name, &then.value));
+        let is_same = |then: &Counter| all.iter().any(|now| now.is(then) && now.value == then.value);
         self.ahead.iter().copied().find(|&place| {
             matches!(&self.record.looks[place].moment, Moment::Commit(it) if it.is_empty() || it.iter().any(is_same))
         })
@@ -86,7 +84,7 @@ impl Check {
     pub fn has_stepped(&self, counters: &[Counter], arrays: &BTreeMap<String, Digest>) -> bool {
         let mut stepping = self.record.looks.iter().flat_map(|look| look.moment.counters()).peekable();
         if stepping.peek().is_some() {
-            return stepping.any(|then| counters.iter().any(|now| now.name == then.name && now.changes > 0));
+            return stepping.any(|then| counters.iter().any(|now| now.is(then) && now.changes > 0));
         }
         arrays.iter().any(|(name, now)| !self.committed.get(name).is_some_and(|it| it.has_bytes_of(now)))
     }
@@ -100,7 +98,7 @@ impl Check {
 
     /// Compares this pass with the fresh ones before it. It is called once, when no look can follow.
     pub fn teach(&mut self, lessons: &mut Lessons) {
-        let (origin, Some((_, look))) = (self.record.head.origin, &self.deepest) else { return };
+        let (origin, Some((_, look))) = (self.record.preface.origin, &self.deepest) else { return };
         let first = Trial { origin, passes: 0, look: look.clone(), at_commit: None };
         let mut trial = lessons.trial.take().filter(|it| it.origin == origin).unwrap_or(first);
         trial.passes += 1;
@@ -114,7 +112,7 @@ impl Check {
 
     /// The same for this pass's `arrays` at its first commit, whether the record goes so far or not.
     pub fn teach_at_commit(&self, lessons: &mut Lessons, arrays: BTreeMap<String, Digest>) {
-        if let Some(mut trial) = lessons.trial.take_if(|it| it.origin == self.record.head.origin) {
+        if let Some(mut trial) = lessons.trial.take_if(|it| it.origin == self.record.preface.origin) {
             if let Some(first) = &trial.at_commit {
                 note_variation(lessons, first, arrays.iter());
             }
@@ -129,7 +127,7 @@ impl Check {
     }
 
     fn may_be_elsewhere(&self, name: &str, look: &Look) -> bool {
-        matches!(look.moment, Moment::Call(_)) && self.record.head.moved.contains(name)
+        matches!(look.moment, Moment::Call(_)) && self.record.preface.moved.contains(name)
     }
 
     /// The `varying` arrays are left out. In a race, sums may be rounded differently.

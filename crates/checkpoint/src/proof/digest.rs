@@ -44,7 +44,7 @@ pub struct Digest {
     contents: Contents,
     checksum: u64,
     /// Of reals, a weighted sum of their bits, which rounding changes only a little.
-    /// Of bytes, one of the first in each eight, which is never padding.
+    /// Of bytes, one of those that cannot be padding.
     sum: u64,
 }
 
@@ -68,6 +68,12 @@ fn weighted_sum<const SIZE: usize>(bytes: &[u8], value: impl Fn([u8; SIZE]) -> u
     whole.chunks(WEIGHTS).map(of_run).fold(last, u64::wrapping_add)
 }
 
+/// Padding follows a member, so the first of eight bytes is none. But that is 0 in a real with few digits, so that counts whole.
+fn without_padding(bytes: [u8; 8]) -> u64 {
+    let is_short_real = bytes[0] == 0 && (1e-19..1e19).contains(&f64::from_ne_bytes(bytes).abs());
+    if is_short_real { u64::from_be_bytes(bytes) } else { bytes[0].into() }
+}
+
 impl Digest {
     /// `buffer` is scratch.
     pub fn of(region: &Region, contents: Contents, buffer: &mut Vec<u8>) -> Self {
@@ -82,7 +88,7 @@ impl Digest {
                 Contents::Integers => 0,
                 Contents::Singles => weighted_sum(chunk, |it| u32::from_ne_bytes(it).into()),
                 Contents::Doubles => weighted_sum(chunk, u64::from_ne_bytes),
-                Contents::Bytes => weighted_sum(chunk, |it: [u8; 8]| it[0].into()),
+                Contents::Bytes => weighted_sum(chunk, without_padding),
             });
         }
         digest
@@ -143,6 +149,7 @@ mod tests {
             differences,
             [Difference::Real, Difference::Padding, Difference::Real, Difference::Padding]
         );
+        assert_eq!(difference(Contents::Bytes, [&[786432.0], &[3145728.0]]), Difference::Real);
         assert_eq!(difference(Contents::Integers, [&[0; 12], &with(3)]), Difference::Real);
     }
 }

@@ -5,26 +5,21 @@ use std::ops::Range;
 
 use shoal_os::Region;
 
-use super::counters::Find;
+use super::counters::{Find, Head, Heads};
 use super::digest::{Contents, Digest};
-use super::limits::SMALL_BYTES;
 use crate::image::Image;
 
 #[derive(Default)]
 pub struct Known {
     contents: BTreeMap<String, Contents>,
-    /// The small ones, as they were last committed or restored.
-    pub small: BTreeMap<String, Vec<u8>>,
+    /// As they were last committed or restored.
+    pub heads: Heads,
     /// Where they were then.
     spans: BTreeMap<String, Range<usize>>,
     named_again: BTreeSet<String>,
     /// Those that have left their memory between two commits, unseen. To swap with another protected array is not to leave it.
     pub moved: BTreeSet<String>,
     scratch: Vec<u8>,
-}
-
-fn if_small(name: &str, region: &Region) -> Option<(String, Vec<u8>)> {
-    (1..=SMALL_BYTES).contains(&region.len()).then(|| (name.into(), region.to_vec(0, region.len())))
 }
 
 /// They serve only to tell whether an array has the same bytes.
@@ -44,7 +39,7 @@ impl Known {
     /// For an array that has been restored, or has kept its first value.
     pub fn note_restore(&mut self, name: &str, element: Option<&str>, region: &Region) {
         self.contents.insert(name.into(), Contents::of(element));
-        self.small.extend(if_small(name, region));
+        self.heads.extend(Head::of(region, Contents::of(element)).map(|head| (name.into(), head)));
         self.spans.insert(name.into(), region.span());
     }
 
@@ -72,18 +67,15 @@ impl Known {
         self.spans.extend(now);
     }
 
-    /// Returns what the small arrays held before.
-    pub fn note_commit(&mut self, regions: &BTreeMap<String, Region>) -> BTreeMap<String, Vec<u8>> {
-        let small = self.contents.keys().filter_map(|name| if_small(name, regions.get(name)?)).collect();
-        std::mem::replace(&mut self.small, small)
+    /// Returns the heads from before.
+    pub fn note_commit(&mut self, regions: &BTreeMap<String, Region>) -> Heads {
+        let head =
+            |(name, &contents): (&String, _)| Some((name.clone(), Head::of(regions.get(name)?, contents)?));
+        std::mem::replace(&mut self.heads, self.contents.iter().filter_map(head).collect())
     }
 
     pub fn names(&self) -> BTreeSet<String> {
         self.contents.keys().cloned().collect()
-    }
-
-    pub fn contents(&self, name: &str) -> Contents {
-        self.contents[name]
     }
 
     pub fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-/// An array of up to so many bytes may be a counter, and its changing by itself does not make a model erratic.
+/// A counter lies within so many bytes of an array's start. An array of no more may be a timer, and makes no model erratic.
 pub const SMALL_BYTES: usize = 128;
 
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;
+
+/// A word that grows by more than this in an interval is taken for a counter only if there is no other.
+pub const MOST_STEPS: u64 = 1 << 17;
 
 /// After so many changes of a counter, a whole step lies between two of them.
 pub const ENOUGH_CHANGES: u64 = 2;

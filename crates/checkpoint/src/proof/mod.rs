@@ -30,7 +30,7 @@ use self::counters::{Counter, Find};
 use self::digest::Digest;
 use self::known::Known;
 use self::limits::REHEARSALS;
-use self::record::{Head, Lessons, Look, Moment, Record, Records, Rehearsal};
+use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
 use self::verdict::{Verdict, first_of};
 pub use self::watch::{is_watching, note_race};
 use crate::checkpoints::Checkpoints;
@@ -101,8 +101,10 @@ impl<'job> Proof<'job> {
         let mut lessons = Lessons::load().map_err(shelf_error)?;
         let records = Records::open().map_err(shelf_error)?;
         let record = image.map_or(Ok(None), |it| records.find(it.header.label)).map_err(shelf_error)?;
-        let trial =
-            lessons.trial.as_ref().filter(|it| record.as_ref().is_some_and(|r| r.head.origin == it.origin));
+        let trial = lessons
+            .trial
+            .as_ref()
+            .filter(|it| record.as_ref().is_some_and(|r| r.preface.origin == it.origin));
         let is_off = proving == Proving::Off || lessons.is_erratic && lessons.has_warned;
         let flags = [is_off, proving == Proving::Rehearse].map(u32::from);
         let mut most = [flags[0], flags[1], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
@@ -135,11 +137,11 @@ impl<'job> Proof<'job> {
     }
 
     fn begin_check(&mut self, record: Record, image: &Image) -> Result {
-        self.rehearsal = first_of(&self.comm, record.head.rehearsal)?;
+        self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
         if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
             self.say(&format!("starting again from checkpoint {}, {cause}", self.number));
         }
-        self.counters = record.head.counters.clone();
+        self.counters = record.preface.counters.clone();
         self.stage = Stage::Checking(Box::new(Check::new(record, known::digests_of(image))));
         watch::set(true);
         self.get_ready_if_done()
@@ -173,7 +175,7 @@ impl<'job> Proof<'job> {
 
     fn record_commit(&mut self, find: Find) -> Result {
         counters::read(&mut self.counters, find);
-        let changed = self.counters.iter().filter(|it| self.arrays.small.get(&it.name) != Some(&it.value));
+        let changed = self.counters.iter().filter(|it| it.value_in(&self.arrays.heads) != Some(&it.value));
         self.record(Moment::Commit(changed.cloned().collect()), find)
     }
 
@@ -206,8 +208,8 @@ impl<'job> Proof<'job> {
     pub fn leave_commit(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Result {
         (self.number, self.calls) = (label.number, 0);
         if let Stage::Recommitting(mut check) = std::mem::replace(&mut self.stage, Stage::Idle) {
-            check.record.head.label = label;
-            self.records.begin(&check.record.head).map_err(shelf_error)?;
+            check.record.preface.label = label;
+            self.records.begin(&check.record.preface).map_err(shelf_error)?;
             check.record.looks.iter().try_for_each(|look| self.records.add(look)).map_err(shelf_error)?;
             self.stage = Stage::Checking(check);
             return Ok(());
@@ -220,12 +222,12 @@ impl<'job> Proof<'job> {
             self.stop();
             return Ok(());
         }
-        self.counters = counters::choose(&self.arrays.small, &before, |name| self.arrays.contents(name));
+        self.counters = counters::choose(&self.arrays.heads, &before);
         self.stage = Stage::Recording { has_enough: false };
         watch::set(!self.counters.is_empty());
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
-        let head = Head { label, origin: label, rehearsal: self.rehearsal, counters, moved };
-        self.records.begin(&head).map_err(shelf_error)
+        let preface = Preface { label, origin: label, rehearsal: self.rehearsal, counters, moved };
+        self.records.begin(&preface).map_err(shelf_error)
     }
 
     /// For when the model has returned on all ranks.
@@ -298,7 +300,7 @@ impl<'job> Proof<'job> {
     /// Ends a check, at a commit of these `arrays` or else at the end. All ranks call it.
     fn judge(&mut self, mut check: Check, arrays: Option<BTreeMap<String, Digest>>) -> Result {
         watch::set(false);
-        check.record.head.moved.extend(self.arrays.moved.iter().cloned());
+        check.record.preface.moved.extend(self.arrays.moved.iter().cloned());
         if self.readiness.is_none() {
             check.teach(&mut self.lessons);
             self.get_ready();

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 use shoal::link::shelf;
+use shoal_os::descriptor::Checked;
 
 use super::counters::Counter;
 use super::digest::Digest;
@@ -62,7 +63,7 @@ pub enum Rehearsal {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Head {
+pub struct Preface {
     /// The checkpoint that the looks follow.
     pub label: Label,
     /// The same, unless a later pass has committed that state again.
@@ -77,7 +78,7 @@ pub struct Head {
 /// What a pass has seen after a commit of its own.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    pub head: Head,
+    pub preface: Preface,
     pub looks: Vec<Look>,
 }
 
@@ -128,32 +129,32 @@ impl Lessons {
 
 /// The records of the two latest checkpoints, since a pass may start from either.
 pub struct Records {
-    files: [File; 2],
+    files: [Checked<File>; 2],
     /// The file that is being written, and its length.
     end: (usize, u64),
 }
 
 impl Records {
     pub fn open() -> io::Result<Self> {
-        let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok);
+        let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok).map(Checked::new);
         Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: (0, 0) })
     }
 
     pub fn find(&self, label: Label) -> io::Result<Option<Record>> {
-        let bytes = contents(&self.files[label.number as usize % 2])?;
-        let Ok((head, mut rest)) = postcard::take_from_bytes::<Head>(&bytes) else { return Ok(None) };
+        let bytes = contents(self.files[label.number as usize % 2].get()?)?;
+        let Ok((preface, mut rest)) = postcard::take_from_bytes::<Preface>(&bytes) else { return Ok(None) };
         let mut looks = Vec::new();
         while let Ok((look, after)) = postcard::take_from_bytes(rest) {
             looks.push(look);
             rest = after;
         }
-        Ok((head.label == label).then_some(Record { head, looks }))
+        Ok((preface.label == label).then_some(Record { preface, looks }))
     }
 
-    pub fn begin(&mut self, head: &Head) -> io::Result<()> {
-        self.end = (head.label.number as usize % 2, 0);
-        self.files[self.end.0].set_len(0)?;
-        self.append(head)
+    pub fn begin(&mut self, preface: &Preface) -> io::Result<()> {
+        self.end = (preface.label.number as usize % 2, 0);
+        self.files[self.end.0].get()?.set_len(0)?;
+        self.append(preface)
     }
 
     pub fn add(&mut self, look: &Look) -> io::Result<()> {
@@ -162,7 +163,7 @@ impl Records {
 
     fn append(&mut self, entry: &impl Serialize) -> io::Result<()> {
         let bytes = encode(entry);
-        self.files[self.end.0].write_all_at(&bytes, self.end.1)?;
+        self.files[self.end.0].get()?.write_all_at(&bytes, self.end.1)?;
         self.end.1 += bytes.len() as u64;
         Ok(())
     }

@@ -85,8 +85,9 @@ pub fn reach(
     if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
-    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.head.moved.is_empty()]
-        .map(u8::from);
+    let mut any =
+        [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.preface.moved.is_empty()]
+            .map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let verdict = match any {
         [1, ..] => return Ok((Verdict::Repeat, None)),
@@ -112,8 +113,8 @@ fn warning(comm: &Communicator, excused: &[String], is_erratic: bool) -> String 
 }
 
 fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
-    let head = &check.record.head;
-    let damage = match head.rehearsal {
+    let preface = &check.record.preface;
+    let damage = match preface.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
             format!(
                 " All that it has computed and saved since it went on from checkpoint {recovery} may be wrong."
@@ -126,7 +127,7 @@ fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTre
          {} than it had the first time. That rank protects {}. Protect all that a step takes over from the one before, \
          name a swapped or moved array again before each commit, and set the position of each file.{damage} \
          If the difference is meant, set SHOAL_PROOF=off",
-        head.origin.number,
+        preface.origin.number,
         comm.rank(),
         listed(suspects),
         check.whereabouts(),
