@@ -52,3 +52,22 @@ An unexpected message that a rank had sent to itself cut short the next burst fr
 
 **The test of the layers** failed for each of eight planted faults: an import from above, from a sibling, by `super`, and of a root export inside a macro; an `impl Worker` in `engine/`;
 `Worker::health` in `p2p/`; `transport` depending on `engine`; and `engine` on `os`. With `SILENCE` at 7.4 s the agent does not compile, since its worst case then reaches 10 s.
+
+**Emulated**, with `testbed --tuned` on 32 cores: 534e97cc and 2ac89e2e, six alternating runs of release builds. Medians, with ranges. The host was busy during the first two pairs, which gave the worst figures of both.
+
+| Figure | Before | After |
+|---|--:|--:|
+| A leg of `forecast`, 6x4 with priorities, s | 0.59 (0.46 to 0.78) | 0.50 (0.47 to 0.77) |
+| A leg of `forecast`, 4x8 direct, s | 0.279 (0.264 to 0.416) | 0.264 (0.261 to 0.830) |
+| Allreduce, 8x3 with priorities, us | 101 (98 to 142) | 101 (96 to 160) |
+| The same beside a transpose, us | 185 (171 to 1,665) | 188 (180 to 524) |
+| That transpose alone, s | 0.433 (0.431 to 0.754) | 0.432 (0.430 to 0.483) |
+| Allreduce, 4x8 direct, us | 17.3 (15.3 to 28.6) | 17.6 (15.1 to 48.2) |
+| The same beside a transpose, us | 161 (158 to 508) | 163 (144 to 410) |
+| That transpose alone, ms | 64.9 (62.0 to 79.6) | 64.2 (61.6 to 69.2) |
+| Halos of 8 bytes, 1x16, us | 3.40 (2.93 to 3.80) | 3.44 (3.30 to 3.78) |
+| Halos of 4 KiB, 1x16, us | 8.38 (7.69 to 8.59) | 8.31 (8.11 to 8.92) |
+| Halos of 256 KiB, 1x16, us | 552 (491 to 557) | **583** (542 to 608) |
+
+Every median of the main job is inside its earlier range, and none of the differences is a gain. Of twelve halo figures, the last row alone is outside.
+`hot.ld` still gathers 170 functions with the same names.
