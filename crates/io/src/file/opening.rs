@@ -55,7 +55,8 @@ impl File {
         let state = State { view: Arc::default(), pointer: OwnPointer::new(start), tuning, is_atomic: false };
         let (state, shared) = (Mutex::new(state), Mutex::new(Ok(SharedPointer::new(start))));
         let (last_fault, independent, collective) = Default::default();
-        Ok(Self { comm, disk, mode, sidecar, state, shared, last_fault, independent, collective })
+        let file = Self { comm, disk, mode, sidecar, state, shared, last_fault, independent, collective };
+        file.for_scratch_files(shoal::link::scratch::note).map(|()| file)
     }
 }
 
@@ -100,6 +101,7 @@ fn open_on_each_rank(
         let evictions = comm.evictions() as u64;
         if mode.write {
             deleting::cancel_late_deletions(comm, path)?;
+            shoal_os::files::note_written(path);
         }
         is_maker = mode.create && !path.exists();
         let disk = open(mode.create)?;
