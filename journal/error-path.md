@@ -19,7 +19,7 @@ All of our programs were written by people who knew the library, to check one th
 ## The design
 
 The order is: the report, the word to the other ranks, each rank's own output, and then the launcher. Whatever touches
-the program's state is an [attempt](../crates/os/src/exit/attempt.rs): it runs on a stack of its own, and a fault or a
+the program's state is an [attempt](../crates/program/src/exit/attempt.rs): it runs on a stack of its own, and a fault or a
 timer switches back. From the first moment the library allocates from a spare block, and frees nothing. The first version switched to it
 too late for a bad argument, whose text was written before the handler was known; errors are now written there too. If even the engine
 cannot be had, as when a signal handler aborts inside a call, the rank prints its own line and dies, and the others report that.

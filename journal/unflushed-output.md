@@ -4,7 +4,7 @@
 
 **Problem.** A static libgfortran that is hidden, stripped and linked without `-lmpi_fortran` has [no function that can be found](bugs/interrupted-output.md). An abort saved 0 of its 2 lines.
 
-**Choice.** The runtime reads `GFORTRAN_UNBUFFERED_ALL` in a constructor, and an executable's constructors run after the library's. So the library [sets it](../crates/os/src/unbuffering.rs)
+**Choice.** The runtime reads `GFORTRAN_UNBUFFERED_ALL` in a constructor, and an executable's constructors run after the library's. So the library [sets it](../crates/program/src/unbuffering.rs)
 if an object has that name among its constants and no function to flush with. Both lines are saved. Other programs keep their buffers.
 
 | Seconds, one run each on a busy machine | Buffered | Unbuffered |

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing the fixes to windows.
 
 **Cause.** [Quarantine](woken_rank_spoils_shared_memory.md) reached only the rank's own threads. A crashed rank's children were missed too.
 
-**Fix.** As it is forked, a child that inherits such a window puts itself on a list, and the survivors signal all who are on it (`crates/os/src/offspring.rs`).
+**Fix.** As it is forked, a child that inherits such a window puts itself on a list, and the survivors signal all who are on it (`crates/program/src/offspring.rs`).
 The list is made of file locks, so it has orphans and grandchildren, and no pid that has gone to another program. A child that cannot be listed may only read the window.
 
 A private copy at every fork would be shorter, but would lose the stores of a healthy rank's workers without a word. A walk of the process tree misses orphans.

@@ -7,7 +7,7 @@ took a second. The other ranks got success and wrong values.
 
 **Cause.** The library heard of an exit only after all handlers. Until then its service thread ran the requests, and its loans stood.
 
-**Fix.** It now hears first as well (`os/src/exit/warning.rs`), and brings the engine to a standstill (`runtime/standstill.rs`): loans are recalled, and the
+**Fix.** It now hears first as well (`program/src/exit/warning.rs`), and brings the engine to a standstill (`runtime/standstill.rs`): loans are recalled, and the
 service thread keeps off. A handler that calls MPI ends the standstill. The requests go on if that call waits or tests, or if the status is
 0, and fail otherwise. Copying the buffers was considered and dropped: after `main` has returned they may be gone already.
 

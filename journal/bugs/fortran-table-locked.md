@@ -6,7 +6,7 @@ Case: `handler_aborts_with_fortran_units_locked`.
 
 **Cause.** Each flush first takes the lock on the table. Its holder was the interrupted code, which can never run on.
 
-**Fix.** Once all other threads have halted, the ending thread [looks up a unit](../../crates/os/src/exit/fortran.rs). If that waits for a mutex, its registers
+**Fix.** Once all other threads have halted, the ending thread [looks up a unit](../../crates/program/src/exit/fortran.rs). If that waits for a mutex, its registers
 give the address. The thread releases the mutex if it is libgfortran's and names no other owner. A unit that was being written keeps its own lock, and is left alone.
 gfortran's destructor is the exception: it writes units under the table's lock alone. So nothing is released if the interrupted code
 was called by `exit` or `dlclose`, or if the stack cannot be read.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing [the fix for children with
 
 **Cause.** It must open the node's file to [list itself](child_of_a_left_out_rank_spoils_a_window.md). It had no descriptor of that, and might not open the rank's. So its windows were made read-only.
 
-**Fix.** Such a process writes its pid and its time of birth in [a list in shared memory](../../crates/os/src/guest_book.rs). The survivors signal it only if `/proc` still shows that birth, and no `exec` since.
+**Fix.** Such a process writes its pid and its time of birth in [a list in shared memory](../../crates/program/src/guest_book.rs). The survivors signal it only if `/proc` still shows that birth, and no `exec` since.
 
 **Test.** `so_can_grandchildren_that_reach_none_of_the_ranks_descriptors` and the next, in `tests/suite/files_and_windows/one_sided_completion.rs`. Their jobs fail without the fix.
 

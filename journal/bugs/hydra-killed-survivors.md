@@ -6,7 +6,7 @@ Case: `hydra_kills_survivors`.
 
 **Cause.** [Hydra's own](other-launchers.md): it does so when one of its children dies of a signal. We had said that no fix of ours could reach that. This was too strong: it holds only once `main` has begun.
 
-**Fix.** As the library is loaded, it [forks](../../crates/os/src/exit/shield.rs), and the parent does what the script does. Hydra gives its ranks no sign of the option, so the fork is kept to
+**Fix.** As the library is loaded, it [forks](../../crates/program/src/exit/shield.rs), and the parent does what the script does. Hydra gives its ranks no sign of the option, so the fork is kept to
 where it is wanted and safe: the parent is Hydra's proxy, the executable names an `MPIX_Comm_` function, and there is one thread. Until the rank asks for error codes, its shield dies as it did, and nothing changes.
 
 Other programs, such as Python, still need the script: [the known issue](../../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) says why. A SIGKILL to the shield itself, or to the rank's whole process group, also still ends the host.

@@ -6,7 +6,7 @@ Found by [the audit](../../tests/audit/README.md), with seeds 2138, 2158 and 217
 
 **Cause.** [An earlier fix](sigterm-killed-idle-spares.md) gave each idle spare a thread that asks a working rank whether to obey a request to end.
 
-**Fix.** That thread is gone. The signal's handler rings the service thread's alarm, and the thread that sleeps in `MPI_Init` [wakes and asks](../../crates/os/src/exit/appeal.rs).
+**Fix.** That thread is gone. The signal's handler rings the service thread's alarm, and the thread that sleeps in `MPI_Init` [wakes and asks](../../crates/program/src/exit/appeal.rs).
 
 **Test.** `an_idle_spare_has_no_more_threads_than_a_rank` in [spares.rs](../../tests/suite/recovery/spares.rs) counts four without the fix.
 

@@ -7,10 +7,10 @@ A static runtime that was hidden and stripped saved nothing.
 
 **Cause.** Only the interrupted call knew whether it had written its buffer, and the handler never returned to it. Runtimes were found only by the names of their functions.
 
-**Fix.** The library [returns from the handler itself](../../crates/os/src/exit/finish.rs), and has the runtime's call come back to the ending instead of the program. The handler's frames are set aside meanwhile.
+**Fix.** The library [returns from the handler itself](../../crates/program/src/exit/finish.rs), and has the runtime's call come back to the ending instead of the program. The handler's frames are set aside meanwhile.
 The call has 0.1 s. It is not resumed if frames of the program lie inside it, if the handler has called `exit` or has flushed that stream, or if it is opening a file.
 
-C++ buffers are now [found by the name of their type](../../crates/os/src/exit/objects.rs), which stripping leaves, in libraries too. For gfortran, `-lmpi_fortran` adds a note with the addresses.
+C++ buffers are now [found by the name of their type](../../crates/os/src/elf.rs), which stripping leaves, in libraries too. For gfortran, `-lmpi_fortran` adds a note with the addresses.
 
 **Test.** `a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further` and `so_are_those_that_are_stripped_too_or_hidden_in_a_library` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs)
 fail without the fix. `it_is_not_if_the_handler_has_flushed_the_stream_or_the_write_cannot_end` holds what must not get worse.

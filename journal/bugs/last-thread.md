@@ -6,7 +6,7 @@ No case. A check of the promises found it.
 
 **Cause.** The library's threads kept the process alive, and its pulse beating.
 
-**Fix.** When the thread that initialised ends, another starts, which counts the threads ten times a second. It calls `exit(0)` once only the library's are left (`os/src/exit/vigil.rs`). That needs `/proc`.
+**Fix.** When the thread that initialised ends, another starts, which counts the threads ten times a second. It calls `exit(0)` once only the library's are left (`program/src/exit/vigil.rs`). That needs `/proc`.
 
 **Test.** `a_rank_exits_when_its_last_thread_ends_and_not_before` in [output_at_exit.rs](../../tests/suite/diagnosis/output_at_exit.rs) hangs without the fix.
 

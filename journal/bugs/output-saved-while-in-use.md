@@ -9,11 +9,11 @@ An abort lost the files of C++, of a libgfortran that was loaded late, of slow d
 its `write` and its bookkeeping. Locks cannot show that: C's are recursive, its `_unlocked` calls take none, and C++ has none.
 One patience covered all C streams, and any `SIGALRM` used it up. Only gfortran was looked for, once.
 
-**Fix.** The ending thread first [halts](../../crates/os/src/exit/halt.rs) the program's others, with a signal that cannot be blocked. Each
-[reads its own stack](../../crates/os/src/exit/activity.rs), and stops only outside a runtime's output; a request to end is put off in
+**Fix.** The ending thread first [halts](../../crates/program/src/exit/halt.rs) the program's others, with a signal that cannot be blocked. Each
+[reads its own stack](../../crates/program/src/exit/activity.rs), and stops only outside a runtime's output; a request to end is put off in
 the same way. After 0.1 s a thread stops where it is, and what it has locked, or else what its innermost frames point to, is left alone. gfortran's destructor runs only if
 all have halted outside it. Each stream is flushed once, with its own patience, which only the library's timer counts down. Runtimes are
-looked for at the end, in every scope. C++ buffers are [found in memory](../../crates/os/src/exit/cpp.rs), since static destructors
+looked for at the end, in every scope. C++ buffers are [found in memory](../../crates/program/src/exit/cpp.rs), since static destructors
 might remove files or call MPI.
 
 **Test.** [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs), in which inotify sends the signal just as a write returns. All seven fail without the fix.

@@ -7,9 +7,9 @@ earlier lines, and a handler that aborted inside `call flush()` lost every unit.
 
 **Cause.** An executable did not export the runtime's functions. Its frames could not be told from the program's, and it has no destructor of its own to close a locked unit with.
 
-**Fix.** The library [refers weakly](../../crates/os/src/exit/objects.rs) to the functions that it looks for, so linkers export them, and `mpifort` needs no special case.
+**Fix.** The library [refers weakly](../../crates/os/src/elf.rs) to the functions that it looks for, so linkers export them, and `mpifort` needs no special case.
 `-lmpi_fortran` adds a function that marks where the program's code ends and the runtime's begins. If all threads have halted outside that, a locked unit is
-[unlocked and flushed](../../crates/os/src/exit/fortran.rs). Wide buffers are found in the same search as the others.
+[unlocked and flushed](../../crates/program/src/exit/fortran.rs). Wide buffers are found in the same search as the others.
 
 **Test.** `a_static_fortran_runtime_is_saved_inside_a_statement_and_repeats_no_write`, `so_is_a_static_cpp_library` and `wide_cpp_streams_are_saved` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs).
 Each loses lines without the fix. By hand, gold and a stripped link with `--gc-sections` did as well for both runtimes, and `-flto` for gfortran's.

@@ -8,10 +8,10 @@ That thread never answered. In each run that lost output, the trace showed the e
 **Fix.** A thread that has noted what it leaves unfinished can be halted in its attempts. It gives up its signal stack meanwhile, so the halt's frames cannot go over those that are there.
 
 **Found beside it.**
-- A writer had 0.1 s by the clock to finish, even if it had no core for all that time. Now [a gap between two looks at it](../../crates/os/src/exit/patience.rs) counts for at most 1 ms. The same holds for a thread that sleeps without answering.
+- A writer had 0.1 s by the clock to finish, even if it had no core for all that time. Now [a gap between two looks at it](../../crates/program/src/exit/patience.rs) counts for at most 1 ms. The same holds for a thread that sleeps without answering.
 - From reading the code: a thread that was once seen in a slow write cost its file's buffer even if it later halted at rest. A request to end made a writer give up its buffer if another thread was just putting off the same request.
   And an attempt inside another let a halt in as it ended.
-  The first two are staged by [ending_races.c](../../tests/programs/ending_races.c), which lost its line in 20 runs of 20 without each mend. The third has a unit test in [attempt.rs](../../crates/os/src/exit/attempt.rs).
+  The first two are staged by [ending_races.c](../../tests/programs/ending_races.c), which lost its line in 20 runs of 20 without each mend. The third has a unit test in [attempt.rs](../../crates/program/src/exit/attempt.rs).
 
 **Test.** `a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all` and `the_time_in_which_a_writer_has_no_core_does_not_count_against_it` in [output_at_crash.rs](../../tests/suite/diagnosis/output_at_crash.rs) are staged, and fail without the fixes.
 The crowd then lost nothing in 1,013 runs on one core (measured).

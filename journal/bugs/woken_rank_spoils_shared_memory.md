@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, testing one-sided calls.
 **Cause.** All ranks of the node kept the same pages mapped.
 
 **Fix.** Before a rank acts on a neighbour's eviction, it sends each of that neighbour's threads glibc's private signal, which no program can block. A woken thread runs the handler before any more of the program.
-The handler maps the same file privately over the windows, or a copy if the memory is System V's. If that fails, it kills its process. See `crates/os/src/quarantine.rs`.
+The handler maps the same file privately over the windows, or a copy if the memory is System V's. If that fails, it kills its process. See `crates/program/src/quarantine.rs`.
 
 Killing the rank outright would be shorter, but a rank that wakes is promised errors. Giving the survivors copies would end their sharing with each other.
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal::Data;
 use shoal_os::Region;
-use shoal_os::files::Manifest;
+use shoal_program::files::Manifest;
 use zerocopy::IntoBytes;
 
 use crate::checkpoints::Checkpoints;

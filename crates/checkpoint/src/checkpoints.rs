@@ -140,11 +140,11 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// What was written before a commit, or in the last pass, will never be written again.
-    fn sync_output(&mut self) -> Result<shoal_os::files::Manifest> {
+    fn sync_output(&mut self) -> Result<shoal_program::files::Manifest> {
         if let Some(cause) = &self.lost_output {
             fail!(Io, "{cause}");
         }
-        let synced = shoal_os::files::sync_all(&self.folder_name());
+        let synced = shoal_program::files::sync_all(&self.folder_name());
         self.lost_output = synced.as_ref().err().map(ToString::to_string);
         synced.map_err(crate::files::of_system)
     }

@@ -1,4 +1,4 @@
-//! The ranks' agreement on which of a set-up's [changes to files](shoal_os::files::setup) count. One rank's set-up may empty
+//! The ranks' agreement on which of a set-up's [changes to files](shoal_program::files::setup) count. One rank's set-up may empty
 //! a file that only another has written.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +9,8 @@ use std::os::unix::fs::FileExt;
 
 use shoal::link::shelf;
 use shoal::{Communicator, InPlace, Operation};
-use shoal_os::files::Manifest;
-use shoal_os::files::setup::{Setup, Stamps, Standing};
+use shoal_program::files::Manifest;
+use shoal_program::files::setup::{Setup, Stamps, Standing};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result};
@@ -52,7 +52,7 @@ impl Checkpoints<'_> {
             let all = [Standing::Unknown, Standing::SetUp, Standing::Output];
             all[usize::from(standings.get(&key(name)).copied().unwrap_or(0))]
         };
-        let since = comm.allreduce_one(shoal_os::files::start::since(), Operation::Min)?;
+        let since = comm.allreduce_one(shoal_program::files::start::since(), Operation::Min)?;
         setup.settle(standing, manifest.as_ref(), since).map_err(of_system)?;
         // No rank may look at a file while another still changes it, either as it settles or in its pass.
         comm.barrier()?;

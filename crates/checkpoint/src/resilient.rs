@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use shoal::progress::ending::SURVIVOR_STATUS;
 use shoal::raw::Complaint;
 use shoal::{Communicator, link};
-use shoal_os::files::setup::Setup;
+use shoal_program::files::setup::Setup;
 
 use crate::announce;
 use crate::checkpoints::Checkpoints;
@@ -70,7 +70,7 @@ impl<'job> Checkpoints<'job> {
     /// For a binding whose pass has succeeded here. It returns once all ranks have called it, and the loop is over.
     pub fn end(mut self) -> Result {
         self.end_pass()?;
-        shoal_os::files::end_loop().map_err(of_system)?;
+        shoal_program::files::end_loop().map_err(of_system)?;
         link::leave_loop();
         // A disk that has failed may yet take the last checkpoint, should the job fail too.
         if self.saver.as_ref().is_none_or(|saver| saver.has(self.latest.number)) && !link::is_restartable() {

@@ -47,7 +47,7 @@ impl Births {
     /// All keepers call it, when they first meet.
     pub fn collect(comm: &Communicator) -> Result<Self> {
         let own: Variables =
-            shoal_os::beginning::environment()?.into_iter().filter(|it| !is_local(&it.0)).collect();
+            shoal_program::beginning::environment()?.into_iter().filter(|it| !is_local(&it.0)).collect();
         let first = sharing::broadcast(comm, &own, 0)?;
         let difference = Some(difference(&first, &own)).filter(|it| !it.is_empty());
         let differences = BTreeMap::from_iter(sharing::gather(comm, difference.as_ref())?);
@@ -64,7 +64,7 @@ impl Births {
 
     /// The variables for the model of `rank`, on this host.
     pub fn variables(&self, rank: Rank, is_spare: bool) -> io::Result<Variables> {
-        let own = Variables::from_iter(shoal_os::beginning::environment()?);
+        let own = Variables::from_iter(shoal_program::beginning::environment()?);
         Ok(if is_spare { self.take_over(rank, own) } else { own })
     }
 

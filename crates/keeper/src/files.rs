@@ -1,12 +1,12 @@
-//! What a keeper tells its model about the files that its [set-up](shoal_os::files::setup) will find.
+//! What a keeper tells its model about the files that its [set-up](shoal_program::files::setup) will find.
 
 use std::time::SystemTime;
 use std::{fs, io};
 
 use shoal::init::settings::{Join, Resume, Settings};
-use shoal_os::exit::may_call;
-use shoal_os::files::start::{Start, announce};
 use shoal_os::process::start_time;
+use shoal_program::exit::may_call;
+use shoal_program::files::start::{Start, announce};
 
 use crate::birth::Variables;
 
@@ -22,7 +22,7 @@ pub struct Moment {
 
 /// Adds to the model's `variables`, and puts back the files that it inherits.
 pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
-    shoal_os::beginning::rewind_inputs()?;
+    shoal_program::beginning::rewind_inputs()?;
     let settings = Settings::from_env().map_err(io::Error::other)?;
     let imports_loop = may_call("libmpi", &["MPIX_Run_resilient"]);
     let start = match moment.has_entered_loop {

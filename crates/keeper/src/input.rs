@@ -22,7 +22,7 @@ use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, tee};
 use rustix::stdio::stdin;
 use serde::{Deserialize, Serialize};
 use shoal::link::page::{Word, word};
-use shoal_os::beginning::input_position;
+use shoal_program::beginning::input_position;
 
 use crate::limits::{PAGE_BYTES, PEEK_BYTES, SHARED_INPUT_BYTES};
 

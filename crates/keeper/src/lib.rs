@@ -66,9 +66,9 @@ pub fn may_enter_early() -> bool {
 
 /// Makes this process the keeper of its own command. It has joined its job already if there is a `world`, which it must not have used.
 pub fn keep(world: Option<Communicator>, hooks: Hooks) -> ! {
-    shoal_os::beginning::note();
-    shoal_os::exit::forget_output();
-    shoal_os::relay::rename(link::KEEPER_NAME);
+    shoal_program::beginning::note();
+    shoal_program::exit::forget_output();
+    shoal_program::relay::rename(link::KEEPER_NAME);
     link::become_keeper();
     let is_late = world.is_some();
     let job = (!is_late).then(|| shoal::init().unwrap_or_else(|error| refuse(&error)));

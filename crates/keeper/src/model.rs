@@ -74,7 +74,7 @@ impl Model {
         for theirs in [their_pmi.as_fd(), their_link.as_fd()] {
             fcntl_setfd(theirs, FdFlags::empty())?;
         }
-        let mut command = shoal_os::beginning::command();
+        let mut command = shoal_program::beginning::command();
         command.env_clear().envs(variables).env_remove("SHOAL_HANDOVER");
         command
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use shoal::link::page::{Word, word};
-use shoal_os::relay::Relay;
+use shoal_program::relay::Relay;
 
 use crate::limits::OBEDIENCE;
 

@@ -68,7 +68,7 @@ __attribute__((constructor)) static void follow_open_mpi(void) {
         pmpix_use_classes_as_codes_(&(int){0});
 }
 
-/* With -static-libgfortran, the code that follows this is the runtime's. See crates/os/src/exit/fortran.rs. */
+/* With -static-libgfortran, the code that follows this is the runtime's. See crates/program/src/exit/fortran.rs. */
 __attribute__((weak)) void mpi_shoal_end_of_program(void) {}
 
 __attribute__((weak)) void _gfortran_flush_i4(void), _gfortran_st_flush(void), _gfortran_st_write_done(void),
@@ -76,7 +76,7 @@ __attribute__((weak)) void _gfortran_flush_i4(void), _gfortran_st_flush(void), _
 
 #define NAMED(function) {#function, function}
 
-/* A note leads an abort to these, even if their symbols are hidden and stripped. See crates/os/src/exit/objects.rs. */
+/* A note leads an abort to these, even if their symbols are hidden and stripped. See crates/os/src/elf.rs. */
 __attribute__((used)) static const struct {
     const char *name;
     void (*address)(void);

@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal::link;
 use shoal::raw::{Missed, Purpose};
-
 use shoal_os::descriptor::LOST;
 use shoal_os::unwinding::Uncancellable;
 
@@ -16,8 +15,7 @@ use crate::comm;
 use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
-use crate::ft::watch;
-use crate::rma::young_windows;
+use crate::resilient::{watch, young_windows};
 
 static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
 
@@ -260,7 +258,7 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn end_on_panic() {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        shoal_os::exit::abandon_heap();
+        shoal_program::exit::abandon_heap();
         if panic.payload().downcast_ref::<String>().is_some_and(|text| text == LOST) {
             init::report(&format!("{LOST}, so this rank ends; close only those that the program has opened"));
         } else {

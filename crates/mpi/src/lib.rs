@@ -1,6 +1,6 @@
 //! Shoal behind the MPI 5.0 standard C ABI: `libmpi_abi.so.1`.
 //!
-//! This crate only converts: handles to objects, addresses to regions, and errors to codes. The work is done
+//! This crate converts: handles to objects, addresses to regions, and errors to codes. The work is done
 //! by [`shoal::raw`]. Every exported symbol but `exit` is generated from `table/`, and calls the function that the
 //! table names for it.
 //!
@@ -12,9 +12,11 @@
 //! - `comm`, `topo`: communicators and groups, and their topologies.
 //! - `datatype`: datatypes and packing.
 //! - `env`: `MPI_Init`, `MPI_Finalize`, `MPI_Abort` and info objects.
-//! - `error`, `ft`: error codes and handlers, and recovery from failures.
+//! - `error`, `ft`: error codes and handlers, and ULFM's calls.
 //! - `rma`: windows and one-sided calls.
 //! - `io`: files, above [`shoal_io`].
+//!
+//! `resilient` has the loop of [`shoal_checkpoint`], and what that must learn of the program's calls.
 //!
 //! Every call passes through `guard`, and converts its arguments with `argument`, `address` and `handle`.
 //! `op` has the reduction operations, `annotation` the names of objects, and `attribute` their attributes.
@@ -47,6 +49,7 @@ mod limits;
 mod op;
 mod p2p;
 mod request;
+mod resilient;
 mod rma;
 #[expect(dead_code, reason = "the Fortran bindings use the rest")]
 mod section_address;

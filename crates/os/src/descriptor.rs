@@ -24,7 +24,8 @@ use crate::limits::{SPARE_DESCRIPTORS, SPARE_ONE_IN};
 /// Why a descriptor of the library's no longer works. A panic with just this text is reported as the program's error.
 pub const LOST: &str = "the program has closed or replaced a descriptor that belongs to MPI";
 
-pub(crate) const FIRST_FREE: RawFd = 3;
+/// The first descriptor after the standard streams.
+pub const FIRST_FREE: RawFd = 3;
 
 /// Fills those of 0 to 2 that are closed with stand-ins, which fail a read or a write just as a closed one does.
 pub fn fill_standard() {

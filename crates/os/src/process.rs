@@ -123,7 +123,7 @@ pub fn is_program_thread() -> bool {
 }
 
 /// From now on the calling thread counts as the program's.
-pub(crate) fn disown_this_thread() {
+pub fn disown_this_thread() {
     IS_PROGRAM_THREAD.set(true);
     let id = rustix::thread::gettid().as_raw_nonzero().get();
     if let Some(place) = THREAD_IDS.iter().find(|place| place.load(Relaxed) == id) {
@@ -131,7 +131,8 @@ pub(crate) fn disown_this_thread() {
     }
 }
 
-pub(crate) fn library_threads() -> Vec<i32> {
+/// The ids of the library's own threads.
+pub fn library_threads() -> Vec<i32> {
     THREAD_IDS.iter().map(|place| place.load(Relaxed)).filter(|&id| id != 0).collect()
 }
 
@@ -150,7 +151,8 @@ pub fn program_threads() -> io::Result<usize> {
     Ok(fs::read_dir("/proc/self/task")?.count().saturating_sub(own))
 }
 
-pub(crate) fn is_library_thread(id: i32) -> bool {
+/// Whether the thread with this id is the library's own.
+pub fn is_library_thread(id: i32) -> bool {
     THREAD_IDS.iter().any(|place| place.load(Relaxed) == id)
 }
 
@@ -200,7 +202,8 @@ pub fn extend_writer_timeout() {
     IS_WRITER_TIMEOUT_EXTENDED.store(true, Relaxed);
 }
 
-pub(crate) fn writer_timeout(usual: Duration) -> Duration {
+/// How long a thread may take to finish its output: `usual`, unless that has been [extended](extend_writer_timeout).
+pub fn writer_timeout(usual: Duration) -> Duration {
     if IS_WRITER_TIMEOUT_EXTENDED.load(Relaxed) { EXTENDED_WRITER_TIMEOUT } else { usual }
 }
 

@@ -271,8 +271,9 @@ impl Region {
         self.locate(offset, bytes).as_ptr()
     }
 
+    /// The address of a range that is to be written. It panics unless the region has that range, and is writable.
     #[inline]
-    pub(crate) fn target(&self, offset: usize, bytes: usize) -> *mut u8 {
+    pub fn target(&self, offset: usize, bytes: usize) -> *mut u8 {
         self.check_writable(bytes);
         self.locate(offset, bytes).as_ptr()
     }

@@ -8,7 +8,7 @@ use crate::descriptor::above_standard;
 
 /// A process in this one's namespace of pids.
 #[derive(Clone, Copy)]
-pub struct Sibling(pub(crate) Pid);
+pub struct Sibling(Pid);
 
 impl Sibling {
     /// What names this process's namespace of pids, or zero if that cannot be found out.
@@ -21,6 +21,11 @@ impl Sibling {
         Pid::from_raw(pid.cast_signed())
             .filter(|_| namespace != 0 && namespace == Self::own_namespace())
             .map(Self)
+    }
+
+    /// Its pid.
+    pub fn pid(self) -> Pid {
+        self.0
     }
 
     /// Whether all of its threads are known to have ended.

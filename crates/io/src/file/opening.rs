@@ -101,7 +101,7 @@ fn open_on_each_rank(
         let evictions = comm.evictions() as u64;
         if mode.write {
             deleting::cancel_late_deletions(comm, path)?;
-            shoal_os::files::note_written(path);
+            shoal_program::files::note_written(path);
         }
         is_maker = mode.create && !path.exists();
         let disk = open(mode.create)?;

@@ -8,15 +8,16 @@ use std::time::Duration;
 use shoal::diagnose::{CallSite, claim_last_line};
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::raw::Complaint;
-use shoal_os::exit::disguise::{self, SignalAction};
-use shoal_os::exit::{self, Outcome};
+use shoal_program::exit;
+use shoal_program::exit::disguise::SignalAction;
+use shoal_program::exit::{Outcome, disguise};
 
 use crate::abi::*;
 use crate::comm;
 use crate::env::init;
 use crate::error::{Cause, Error};
-use crate::ft::keeping;
 use crate::limits::{ENDING_TIMEOUT, LINE_TIMEOUT, REPORT_TIMEOUT};
+use crate::resilient::keeping;
 
 #[global_allocator]
 static HEAP: exit::Heap = exit::Heap;
@@ -44,7 +45,7 @@ static ON_LOAD: extern "C" fn() = {
             shoal::init::input::watch_from_loading();
         }
         exit::buffer_stdout_by_lines();
-        shoal_os::unbuffering::unbuffer_hidden_fortran();
+        shoal_program::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();
         ending::name_lines_by(|verb| {
             if let Some(rank) = claim_last_line() {
@@ -159,7 +160,7 @@ unsafe extern "C" fn __sysv_signal(number: i32, handler: usize) -> usize {
 /// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.
 #[unsafe(no_mangle)]
 extern "C" fn exit(status: std::ffi::c_int) -> ! {
-    shoal_os::exit::exit(status)
+    shoal_program::exit::exit(status)
 }
 
 /// Stands in for the C library's, so that the launcher learns how a process that has finalized ends.

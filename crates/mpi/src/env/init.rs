@@ -12,8 +12,7 @@ use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
 use crate::env::abort;
-use crate::error::errhandler;
-use crate::error::{Error, Result, fail};
+use crate::error::{Error, Result, errhandler, fail};
 use crate::io::unchecked;
 use crate::{attribute, comm, guard, request};
 
@@ -73,9 +72,9 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     request::favour_this_thread();
     // SAFETY: MPI forbids a program to race with its pending calls, and has it order its uses of a window.
     let join = || raw::Job::join_unchecked(unsafe { shoal_os::RaceFreedom::assume() });
-    let (job, world, alone) = shoal_os::exit::with_room_to_start(join)?;
+    let (job, world, alone) = shoal_program::exit::with_room_to_start(join)?;
     comm::predefine(world, alone);
-    shoal_os::exit::exit_with_last_thread();
+    shoal_program::exit::exit_with_last_thread();
     shoal::progress::ending::set_errors_fatal(true);
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
     let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
@@ -97,7 +96,7 @@ pub fn finalize() -> Result {
     }
     if job.is_interrupted() {
         let error = Error::of_interruption();
-        shoal_os::exit::avoiding_heap(|| report(error.text()));
+        shoal_program::exit::avoiding_heap(|| report(error.text()));
         return Err(error);
     }
     // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.

@@ -12,7 +12,7 @@ use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal::FailureKind;
-use shoal_os::exit::avoiding_heap;
+use shoal_program::exit::avoiding_heap;
 
 use self::errhandler::Handler;
 use crate::abi::*;

@@ -16,16 +16,15 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
-
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
 use crate::error::{Error, Result, fail};
-use crate::ft::watch;
 use crate::guard;
 use crate::handle::{Table, UNTABLED};
 use crate::io::access::FileRequest;
 use crate::p2p::status::StatusOut;
+use crate::resilient::watch;
 
 /// How a call carries out its action. An implementation takes this last, and so serves every form of its
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
@@ -145,7 +144,7 @@ impl Continuation {
         report.store(status);
         match (self, outcome) {
             (_, Outcome::Received(envelope)) => {
-                crate::rma::restores::note_message(comm, envelope.source);
+                crate::resilient::restores::note_message(comm, envelope.source);
                 Ok(())
             }
             (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),

@@ -8,8 +8,8 @@ use shoal::raw::{self, Act, Action, PartitionedSend};
 use crate::abi::*;
 use crate::comm::Communicator;
 use crate::error::Result;
-use crate::ft::watch;
 use crate::request::{self, Continuation, Kind, Mode, Recipe};
+use crate::resilient::watch;
 
 /// What a persistent request does at every start.
 pub enum Standing {

@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use shoal::Rank;
-use shoal::raw;
 use shoal::raw::window::{Access, WindowUse};
+use shoal::{Rank, raw};
 
 use crate::abi::*;
 use crate::comm::group;
 use crate::error::{Result, fail};
 use crate::guard::{self, lock};
+use crate::resilient::restores;
 use crate::rma::{self, Window};
 
 /// The epochs that this process has open on a window, or is about to.
@@ -155,7 +155,7 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
         window.latest.end(LatestEpoch::FENCE);
     }
     drop(epochs);
-    rma::restores::note_fence(window);
+    restores::note_fence(window);
     Ok(window.raw.fence()?)
 }
 

@@ -1,9 +1,7 @@
 //! Making, querying and freeing windows.
 
 pub(crate) mod epoch;
-pub(crate) mod restores;
 pub(crate) mod transfer;
-pub(crate) mod young_windows;
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -25,6 +23,7 @@ use crate::env::info;
 use crate::error::errhandler::{Handled, Handler, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
+use crate::resilient::restores;
 use crate::{attribute, comm, env, guard};
 
 const APART_HINT: &str = "alloc_shared_noncontig";

@@ -6,15 +6,17 @@ use std::cell::Cell;
 use std::ffi::c_int;
 
 use shoal::Rank;
-use shoal::raw::{self, window::Place};
+use shoal::raw::window::Place;
+use shoal::raw::{self};
 use shoal_os::{Element, Region, Rule, Update};
 
 use crate::abi::*;
 use crate::datatype::{self, Type};
 use crate::error::{Result, fail};
 use crate::request::{self, Blocking, Continuation, Kind};
-use crate::rma::{self, Window, restores};
-use crate::{comm, op};
+use crate::resilient::restores;
+use crate::rma::Window;
+use crate::{comm, op, rma};
 
 /// Whether a call makes a request.
 pub trait Mode {

@@ -15,7 +15,7 @@ use rustix::param::page_size;
 
 use super::descriptors::{first_number, identity_at};
 use crate::Region;
-use crate::exit::objects::{self, Listing, Object};
+use crate::elf::{self, Listing, Object};
 use crate::limits::HIGHEST_DESCRIPTOR;
 
 /// For each number, the [mark](mark_at) of the provider's socket there, or zero. It has no lock, since a forked child runs
@@ -31,7 +31,7 @@ pub fn guard(address: usize) {
         ("accept\0", accept as *const ()),
         ("close\0", close as *const ()),
     ];
-    objects::for_each(Listing::Locked, None, &mut |object| {
+    elf::for_each(Listing::Locked, None, &mut |object| {
         if object.span().contains(&address) {
             for &(name, function) in lifetimes.iter().chain(USES) {
                 let name = CStr::from_bytes_with_nul(name.as_bytes()).expect("each ends in a zero");

@@ -9,8 +9,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::stdio::{dup2_stdin, stdin};
 use serde::{Deserialize, Serialize};
-use shoal_os::missing_input::{self, OWN_INPUT};
 use shoal_pmi::Bootstrap;
+use shoal_program::missing_input;
+use shoal_program::missing_input::OWN_INPUT;
 
 use super::StartupError;
 

@@ -13,8 +13,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use shoal_os::{arguments, own_libraries};
+use shoal_os::arguments;
 use shoal_pmi::Bootstrap;
+use shoal_program::own_libraries;
 use shoal_wire::{Process, hash};
 
 use super::StartupError;

@@ -232,7 +232,7 @@ pub fn start_again(why: &str) -> ! {
 /// A model also dies with its keeper.
 fn await_kill() -> ! {
     assert!(is_kept(), "only a kept model can start again");
-    shoal_os::exit::wait_for_the_end()
+    shoal_program::exit::wait_for_the_end()
 }
 
 /// A program that has replaced the socket cannot be heard, and so must not wait for its keeper.

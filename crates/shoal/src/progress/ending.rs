@@ -17,12 +17,12 @@ use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
 use rustix::process::Signal;
 use shoal_engine::Membership;
-use shoal_os::exit;
 use shoal_os::gate::Lapse;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::pmi1::{Loss, Status, StatusChannel};
 use shoal_pmi::{Bootstrap, STORE_PREFIX};
+use shoal_program::exit;
 use shoal_wire::Process;
 
 use super::limits::{
@@ -188,7 +188,7 @@ pub fn pass_on(ending: ExitStatus) -> ! {
     };
     tell_of_ending(128 + signal as u8);
     await_slower_ranks();
-    shoal_os::relay::die_of(signal)
+    shoal_program::relay::die_of(signal)
 }
 
 fn on_fatal_signal(signal: i32, is_request: bool) {

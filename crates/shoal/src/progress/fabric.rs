@@ -520,7 +520,7 @@ impl Transport<Region> for RealFabric {
             self.node.forget(local);
             if let Some(sibling) = self.node.sibling(local) {
                 let offspring = self.node.node_memory().offspring(local).ok();
-                shoal_os::quarantine::impose(sibling, self.heartbeat.has_ended(local), offspring);
+                shoal_program::quarantine::impose(sibling, self.heartbeat.has_ended(local), offspring);
             }
         }
         self.network.forget(process);

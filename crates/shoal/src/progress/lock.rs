@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_os::{BiasedGuard, BiasedMutex, exit, fork};
+use shoal_os::{BiasedGuard, BiasedMutex, fork};
+use shoal_program::exit;
 
 use super::limits::{HANDLER_TIMEOUT, LAST_WORDS_INTERVAL, WAY_TIME};
 use super::service::give_up;

@@ -226,7 +226,7 @@ impl Runtime {
 
     /// Whether the caller is a signal handler that has interrupted a use of the engine, and so would wait for itself.
     pub(crate) fn is_interrupted(&self) -> bool {
-        self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_os::exit::is_in_signal_handler()
+        self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_program::exit::is_in_signal_handler()
     }
 
     /// Has `notice` called, under the lock, whenever the engine may have news. It replaces the one before.
@@ -242,7 +242,7 @@ impl Runtime {
     }
 
     /// The communicator that this process works in. A spare sleeps here until it is recruited, or dismissed.
-    /// The outer `None` says that a signal has [cut that short](shoal_os::exit::with_appeals).
+    /// The outer `None` says that a signal has [cut that short](shoal_program::exit::with_appeals).
     pub fn wait_for_world(&self) -> Option<Option<CommId>> {
         let mut state = self.lock.enter();
         if let Some(world) = state.engine.world() {
@@ -253,7 +253,7 @@ impl Runtime {
         recorder.wait(&mut ticket);
         self.progress_until(state, |state| {
             let world = state.engine.world();
-            let is_called_away = world.is_some() || shoal_os::exit::has_appeal();
+            let is_called_away = world.is_some() || shoal_program::exit::has_appeal();
             if is_called_away {
                 state.engine.fabric().recorder().leave(ticket);
             }
@@ -347,7 +347,7 @@ impl Runtime {
         if let Some(question) = state.sleepers_question.take() {
             // This takes the loader's lock, whose holder may want the engine's.
             State::leave(state);
-            let site = shoal_os::exit::call_site().map(Into::into);
+            let site = shoal_program::exit::call_site().map(Into::into);
             state = self.lock.enter();
             let State { engine, queues, .. } = &mut *state;
             crate::diagnose::status::answer_from_call(engine, queues, &question, site);

@@ -129,7 +129,7 @@ impl Service {
         loop {
             let has_moved = self.drive(state);
             state.answer_questions();
-            if shoal_os::exit::has_appeal() {
+            if shoal_program::exit::has_appeal() {
                 state.wake_parked();
             }
             let now = Instant::now();

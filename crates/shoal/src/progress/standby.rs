@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use shoal_os::exit::with_appeals;
 use shoal_os::launch::outliving_user_signals;
+use shoal_program::exit::with_appeals;
 use shoal_wire::{CommId, Process};
 
 use super::Runtime;

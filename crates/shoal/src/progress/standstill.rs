@@ -30,7 +30,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use rustix::thread::gettid;
 use shoal_engine::{Exposure, Request};
-use shoal_os::{Region, exit, room};
+use shoal_os::{Region, room};
+use shoal_program::exit;
 use shoal_wire::{At, CommId, Process, SharedMemory};
 
 use super::fabric::RealFabric;

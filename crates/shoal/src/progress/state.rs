@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use rustix::time::Timespec;
 use shoal_engine::AsyncEvent;
-use shoal_os::{BiasedGuard, exit};
+use shoal_os::BiasedGuard;
+use shoal_program::exit;
 use shoal_wire::{Process, Sources};
 
 use super::alarm::Alarm;

@@ -169,8 +169,8 @@ impl Job {
 
     /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.
     pub fn check_no_input_missed(&self) -> std::result::Result<(), &'static str> {
-        if self.replaces_rank_0 && shoal_os::missing_input::has_been_read() {
-            return Err(shoal_os::missing_input::COMPLAINT);
+        if self.replaces_rank_0 && shoal_program::missing_input::has_been_read() {
+            return Err(shoal_program::missing_input::COMPLAINT);
         }
         Ok(())
     }

@@ -253,7 +253,7 @@ impl NodeMemory {
     }
 
     /// The list of what `process` has forked.
-    pub fn offspring(&self, process: Local) -> io::Result<shoal_os::offspring::Offspring<'_>> {
+    pub fn offspring(&self, process: Local) -> io::Result<shoal_program::offspring::Offspring<'_>> {
         self.store.offspring(process)
     }
 }

@@ -14,11 +14,12 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use rustix::fs::{FallocateFlags, fallocate, fstat};
 use rustix::process::{Resource, getrlimit};
+use shoal_os::Region;
 use shoal_os::descriptor::Checked;
-use shoal_os::guest_book::GuestBook;
-use shoal_os::offspring::Offspring;
 use shoal_os::segment::Segment;
-use shoal_os::{Region, quarantine};
+use shoal_program::guest_book::GuestBook;
+use shoal_program::offspring::Offspring;
+use shoal_program::quarantine;
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
 use super::staging::Chunks;

@@ -16,10 +16,10 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process};
 use shoal::init::input::{GIVEN_VARIABLE, STAND_IN_VARIABLE};
 use shoal::link::KEEPER_NAME;
-use shoal_os::missing_input;
 use shoal_os::process::children;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::StatusChannel;
+use shoal_program::missing_input;
 
 use super::Source;
 use super::lines::Lines;

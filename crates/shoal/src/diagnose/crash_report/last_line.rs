@@ -4,8 +4,8 @@
 
 use std::sync::Mutex;
 
-use shoal_os::exit;
 use shoal_plan::Rank;
+use shoal_program::exit;
 use shoal_wire::Process;
 
 use super::lease::{Leases, Right};

@@ -117,7 +117,7 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
         ),
         Query::Waits { .. } => Answer::Waits(waits(engine)),
         Query::Senders => Answer::Group(senders(engine).unwrap_or_default()),
-        Query::Outlives(signal) => Answer::Outlives(shoal_os::exit::is_outlived(signal)),
+        Query::Outlives(signal) => Answer::Outlives(shoal_program::exit::is_outlived(signal)),
         Query::Group(comm) => Answer::Group(members(engine, comm)),
     }
 }

@@ -1,0 +1,120 @@
+//! This process as it was when the library was loaded, so that it can start its own program afresh.
+
+use std::ffi::{OsStr, OsString, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+use std::{env, fs, io};
+
+use rustix::process::{Resource, Rlimit, getrlimit};
+use shoal_os::arguments;
+use shoal_os::launch::{start_bound, start_with_file_limit};
+
+use crate::open_files::{OpenFile, borrow, list_regular};
+
+struct Beginning {
+    directory: Option<PathBuf>,
+    directory_identity: Option<(u64, u64)>,
+    file_limit: Rlimit,
+    input_position: u64,
+    /// The other files that were open only for reading, as by `3< input`, and their places.
+    inputs: Vec<(OpenFile, u64)>,
+}
+
+static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
+    directory: env::current_dir().ok(),
+    directory_identity: identity("."),
+    file_limit: getrlimit(Resource::Nofile),
+    input_position: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
+    inputs: list_regular("".as_ref())
+        .into_iter()
+        .flatten()
+        .filter(|file| file.descriptor > libc::STDERR_FILENO && !file.is_writable())
+        .filter_map(|file| Some((rustix::fs::tell(borrow(file.descriptor)).ok()?, file)))
+        .map(|(offset, file)| (file, offset))
+        .collect(),
+});
+
+fn identity(path: impl AsRef<Path>) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().map(|it| (it.dev(), it.ino()))
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static NOTE_BEFORE_MAIN: extern "C" fn() = note;
+
+/// Only the first call counts, which is that of the loader at the latest.
+pub extern "C" fn note() {
+    LazyLock::force(&BEGINNING);
+}
+
+/// Where standard input stood, if that is a file.
+pub fn input_position() -> u64 {
+    BEGINNING.input_position
+}
+
+/// A child shares the places of the files that it inherits. This puts back those that the last one has read.
+pub fn rewind_inputs() -> io::Result<()> {
+    for (file, offset) in &BEGINNING.inputs {
+        let descriptor = borrow(file.descriptor);
+        if rustix::fs::fstat(descriptor).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.device, file.inode)) {
+            rustix::fs::seek(descriptor, rustix::fs::SeekFrom::Start(*offset))?;
+        }
+    }
+    Ok(())
+}
+
+/// The variables with which the process was started, whatever it has set since.
+pub fn environment() -> io::Result<Vec<(OsString, OsString)>> {
+    let split = |entry: &[u8]| {
+        let (name, value) = entry.split_at(entry.iter().position(|&byte| byte == b'=')?);
+        Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
+    };
+    Ok(fs::read("/proc/self/environ")?.split(|&byte| byte == 0).filter_map(split).collect())
+}
+
+/// Runs the same executable, even if its file has been replaced, with the same arguments, directory, limits and processors.
+pub fn command() -> Command {
+    const OWN: &str = "/proc/self/exe";
+    // The second gives the child the name `exe`.
+    let path = env::current_exe().ok().filter(|path| identity(path) == identity(OWN));
+    let mut command = Command::new(path.unwrap_or_else(|| OWN.into()));
+    if let [name, rest @ ..] = arguments::original() {
+        command.arg0(name).args(rest);
+    }
+    // Unless the program has left it, the directory is inherited, since it may have been renamed.
+    if let Some(directory) =
+        BEGINNING.directory.as_ref().filter(|_| identity(".") != BEGINNING.directory_identity)
+    {
+        command.current_dir(directory);
+    }
+    start_with_file_limit(&mut command, BEGINNING.file_limit);
+    let processors = openmp_processors();
+    if !processors.is_empty() {
+        start_bound(&mut command, &processors);
+    }
+    command
+}
+
+/// Those of all OpenMP's places. Its runtime binds the first thread to the first of them, even as it is loaded.
+fn openmp_processors() -> Vec<usize> {
+    // SAFETY: each symbol is OpenMP's function of this type, or else null. The last fills in as many numbers as the second gives.
+    unsafe {
+        let find = |name: &std::ffi::CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let places: Option<extern "C" fn() -> c_int> = std::mem::transmute(find(c"omp_get_num_places"));
+        let count: Option<extern "C" fn(c_int) -> c_int> =
+            std::mem::transmute(find(c"omp_get_place_num_procs"));
+        let list: Option<extern "C" fn(c_int, *mut c_int)> =
+            std::mem::transmute(find(c"omp_get_place_proc_ids"));
+        let (Some(places), Some(count), Some(list)) = (places, count, list) else { return Vec::new() };
+        let of_place = |place| {
+            let mut processors = vec![0; count(place) as usize];
+            list(place, processors.as_mut_ptr());
+            processors
+        };
+        (0..places()).flat_map(of_place).map(|processor| processor as usize).collect()
+    }
+}

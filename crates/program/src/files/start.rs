@@ -1,0 +1,168 @@
+//! How a model comes to see its [set-up](super::setup) from the first instruction: its keeper says what kind of pass it is, and
+//! the loader runs [`begin`] before the program.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString, c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock};
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{env, io};
+
+use shoal_os::elf;
+use shoal_os::elf::Listing;
+
+use super::calls::{CALLS, CALLS_OF_A_SETUP, Call};
+use super::changes;
+use super::drafts::Drafts;
+use super::manifest::HOME;
+use super::setup::Setup;
+use crate::interception::{intercept, is_own_process, is_shoal, release, unseen};
+
+/// Has the keeper's process number, the name of a [`Start`], and the time of [`since`].
+const VARIABLE: &str = "PMI_SHOAL_SETUP";
+
+/// For the commands that a set-up runs: the folder of its drafts, which goes at the loop.
+const COMMANDS_VARIABLE: &str = "PMI_SHOAL_DRAFTS";
+
+/// What a keeper knows of the pass that it starts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Start {
+    /// No pass has written anything.
+    First,
+    /// It may go on from an earlier job's checkpoint, or may never enter the loop.
+    Resumed,
+    /// An earlier pass has entered the loop.
+    Again,
+}
+
+const PRELOAD: &str = "LD_PRELOAD";
+
+static SINCE_NS: OnceLock<u64> = OnceLock::new();
+static DRAFTS: Mutex<Option<Drafts>> = Mutex::new(None);
+
+fn drafts() -> MutexGuard<'static, Option<Drafts>> {
+    DRAFTS.lock().expect("nothing panics under it")
+}
+
+/// This is one of the commands of a set-up that is run again.
+static IS_COMMAND: AtomicBool = AtomicBool::new(false);
+
+/// For a keeper: adds to its model's `variables`. Only wrappers and set-ups will have run `since` that time.
+pub fn announce(start: Start, since: SystemTime, variables: &mut BTreeMap<OsString, OsString>) {
+    let since_ns = since.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    variables.insert(VARIABLE.into(), format!("{}:{start:?}:{since_ns}", std::process::id()).into());
+    let mut is_linked = None;
+    elf::for_each(Listing::Locked, None, &mut |object| _ = is_linked.get_or_insert(object.needs("libmpi")));
+    // An interpreter would load the library only when the script has run as far as its import.
+    if let Some(entry) = preload_entry().filter(|_| is_linked == Some(false)) {
+        variables.entry(PRELOAD.into()).or_default().push(entry);
+    }
+}
+
+/// What adds this library to the end of `LD_PRELOAD`. `None` if Shoal is linked into the executable, or its path cannot be listed.
+fn preload_entry() -> Option<OsString> {
+    let mut own = None;
+    elf::for_each(Listing::Locked, None, &mut |object| {
+        if is_shoal(object) {
+            own = object.file().filter(|path| !path.to_string_lossy().contains([':', ' ']));
+        }
+    });
+    Some(OsString::from_iter([OsStr::new(":"), own?.as_os_str()]))
+}
+
+/// Says whether the program's commands are to load this library. Later ones must not, since they may use another MPI.
+fn preload_commands(is_wanted: bool) {
+    let (Some(entry), old) = (preload_entry(), env::var_os(PRELOAD).unwrap_or_default()) else { return };
+    let mut new = OsString::from(OsStr::from_bytes(
+        old.as_bytes().strip_suffix(entry.as_bytes()).unwrap_or(old.as_bytes()),
+    ));
+    new.extend(is_wanted.then_some(entry));
+    if new != old {
+        // SAFETY: the program has yet to begin, or else this only replaces one pointer, and the C library keeps the old value.
+        unsafe { env::set_var(PRELOAD, new) };
+    }
+}
+
+/// The time from which only this rank's wrapper and set-up have run, in nanoseconds of the calendar.
+pub fn since() -> u64 {
+    SINCE_NS.get().copied().unwrap_or(u64::MAX)
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = begin;
+
+extern "C" fn begin() {
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    let Ok(offer) = env::var(VARIABLE) else { return };
+    let own = offer.strip_prefix(&format!("{}:", std::os::unix::process::parent_id()));
+    let Some((start, since_ns)) = own.and_then(|rest| rest.split_once(':')) else { return begin_command() };
+    let is = |kind: Start| start == format!("{kind:?}");
+    SINCE_NS.get_or_init(|| since_ns.parse().unwrap_or(u64::MAX));
+    LazyLock::force(&HOME);
+    changes::watch();
+    preload_commands(!is(Start::First));
+    if is(Start::First) {
+        return;
+    }
+    let new = unseen(Drafts::new).unwrap_or_else(|cause| super::give_up(cause));
+    // SAFETY: the program has yet to begin. The library is never unloaded, and the handler's argument is only a flag.
+    unsafe {
+        env::set_var(COMMANDS_VARIABLE, new.folder.path());
+        on_exit(end_without_a_loop, std::ptr::without_provenance_mut(is(Start::Resumed).into()));
+    }
+    *drafts() = Some(new);
+    intercept(CALLS_OF_A_SETUP, "");
+}
+
+/// From now on the program's calls reach their files.
+pub(super) fn take_drafts() -> Option<Drafts> {
+    let taken = drafts().take()?;
+    release(CALLS_OF_A_SETUP);
+    preload_commands(false);
+    Some(taken)
+}
+
+/// A command cannot leave drafts for the model to settle. So those that remove or make names just leave the old ones alone.
+fn begin_command() {
+    const COMMANDS: [&str; 6] = ["rm", "rmdir", "unlink", "find", "mkdir", "ln"];
+    let is_listed = env::current_exe().is_ok_and(|path| COMMANDS.iter().any(|name| path.ends_with(name)));
+    if is_listed && env::var_os(COMMANDS_VARIABLE).is_some_and(|folder| Path::new(&folder).exists()) {
+        IS_COMMAND.store(true, Relaxed);
+        intercept(CALLS, "");
+    }
+}
+
+/// A program that succeeds without its loop has had some other job to do. Any other end leaves the files as they were.
+extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
+    if !is_own_process() || drafts().is_none() {
+        return;
+    }
+    if status != 0 || is_first_pass.is_null() {
+        return unseen(|| drop(take_drafts()));
+    }
+    if let Err(cause) = Setup::end().and_then(Setup::adopt_all) {
+        super::give_up(cause)
+    }
+}
+
+/// With `Some`, the call is not to be made.
+pub(super) fn divert(call: Call) -> Option<io::Result<isize>> {
+    if IS_COMMAND.load(Relaxed) {
+        return match call {
+            Call::Remove(name)
+                if name.resolved(false)?.symlink_metadata().is_ok_and(|it| !it.is_symlink()) =>
+            {
+                Some(Ok(0))
+            }
+            Call::Add(name) if name.resolved(false)?.exists() => Some(Ok(0)),
+            _ => None,
+        };
+    }
+    drafts().as_mut()?.divert(call).transpose()
+}
