@@ -276,7 +276,7 @@ impl<F: Fabric> Comm<F> {
         })
     }
 
-    /// The prognosis, if the peer is a [departed member](Worker::departed_members).
+    /// The prognosis, if the peer is a [departed member](crate::worker::Health::departed_members).
     pub fn betrayal(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
         let mut departed_members = worker
             .health

@@ -72,7 +72,7 @@ pub(crate) struct Comm<F: Fabric> {
     pub collectives: Collectives<F>,
     pub incoming: Incoming<F::Region>,
     pub outgoing: Outgoing<F::Region>,
-    /// Set if this is the communicator of a [window](window).
+    /// Set if this is the communicator of a [window].
     pub window: Option<Box<Window<F::Region>>>,
     pub error_state: ErrorState,
     pub(crate) watch: Watch,

@@ -77,7 +77,7 @@ pub struct Engine<F: Fabric> {
     failed_creates: VecDeque<FailedCreate>,
     generations: Generations,
     new_comms: NewComms,
-    /// The calls that were [missed](missed) on communicators that are being made, in order, each with the
+    /// The calls that were [missed] on communicators that are being made, in order, each with the
     /// request that makes its communicator.
     early_calls: Vec<(Request, Missed)>,
     /// How many context ids this process has picked, for communicators whose ids cannot come from a parent.

@@ -44,7 +44,7 @@ pub(crate) struct Health {
     pub revocations: Revocations,
     pub message_deadlines: MessageDeadlines,
     pub deadlock_probes: DeadlockProbes,
-    /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
+    /// Whether the process has gone for an [`ABSENCE`](crate::base::limits::ABSENCE) without reading the clock since its membership was last asked
     /// for.
     pub was_away: bool,
     /// Whether the job began with timeouts. Without them it admits nobody, but a suspension does not change that.
