@@ -1,12 +1,23 @@
 #!/bin/sh
 # Runs a program so that it may outlive the loss of ranks and nodes. See docs/slurm.md.
-# usage: sbatch [OPTION...] job.sbatch PROGRAM [ARGUMENT...]
+# usage: sbatch [OPTION...] job.sbatch [--restarts COUNT] [--before-restart COMMAND] PROGRAM [ARGUMENT...]
 #
 #SBATCH --nodes=3
 #SBATCH --ntasks-per-node=4
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
+
+while :; do
+    case $1 in
+    --restarts) export SHOAL_RESTARTS="${2?needs a count}" && shift ;;
+    --restarts=*) export SHOAL_RESTARTS="${1#*=}" ;;
+    --before-restart) export SHOAL_BEFORE_RESTART="${2?needs a command}" && shift ;;
+    --before-restart=*) export SHOAL_BEFORE_RESTART="${1#*=}" ;;
+    *) break ;;
+    esac
+    shift
+done
 
 # Shoal's launcher is beside the library that the program is linked with, or else on the PATH.
 for word; do
@@ -40,6 +51,8 @@ export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ "$SHOAL_RESUME" = on ] || [ "$SHOAL_RESUME" = finished ] || export SHOAL_RESUME=own
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run
+    # To a model with restart files of its own, this is a restart like any other.
+    [ -z "$SHOAL_BEFORE_RESTART" ] || [ "$SHOAL_JOIN" = on ] || sh -c "$SHOAL_BEFORE_RESTART" < /dev/null || exit
 fi
 mkdir -p "$SHOAL_CHECKPOINT_DIR" || exit
 trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT

@@ -12,6 +12,7 @@ mod launch;
 mod mpiexec;
 mod outputs;
 mod print;
+mod restarts;
 mod run;
 mod shape;
 mod share;

@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
 use crate::launch::{self, Departure, Endpoints, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::restarts::Restarts;
 use crate::shape::Shape;
 use crate::units;
 
@@ -85,6 +86,9 @@ pub struct Setup {
     pub timeout: Option<Duration>,
 
     #[command(flatten)]
+    pub restarts: Restarts,
+
+    #[command(flatten)]
     pub joining: Joining,
 
     #[command(flatten)]
@@ -133,6 +137,7 @@ impl From<Cluster> for Setup {
             spares: 0,
             faults: Vec::new(),
             outputs: Outputs::default(),
+            restarts: Restarts::default(),
             joining: Joining::default(),
             binding: Binding::default(),
             prepend_rank: false,
@@ -173,6 +178,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         spares,
         faults,
         outputs,
+        restarts,
         joining,
         binding,
         timeout,
@@ -187,7 +193,10 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let given = programs.iter().flat_map(|program| program.environment.clone());
     let is_for_all = |pair: &_| programs.iter().all(|program| program.environment.contains(pair));
     let mut settings = Settings::from_variables(
-        std::env::vars_os().chain(given.filter(is_for_all)).chain(endpoints.variables()),
+        std::env::vars_os()
+            .chain(given.filter(is_for_all))
+            .chain(endpoints.variables())
+            .chain(restarts.environment()),
     )?;
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
@@ -198,6 +207,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         ));
     }
     let mut environment = outputs.environment()?;
+    environment.extend(restarts.environment());
     let respawns = if joining.respawn { settings.vacancies } else { 0 };
     environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));

@@ -76,11 +76,12 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     let ranks_per_node = spread.ranks_per_node.or(setup.binding.ranks_per_machine()?);
     let filling = || Some(ranks_per_node? * number("SLURM_JOB_NUM_NODES")?);
     let tasks = spread.ranks.map(|ranks| ranks + setup.spares as usize).or_else(filling);
-    let mut settings = Settings::from_env()?;
+    let mut settings = Settings::from_variables(env::vars_os().chain(setup.restarts.environment()))?;
     setup.joining.apply(&mut settings, true)?;
     let mut srun = Command::new("srun");
     // The tasks bind themselves.
     srun.arg("--cpu-bind=none").envs(setup.outputs.environment()?).envs(joining::environment(&settings, 0));
+    srun.envs(setup.restarts.environment());
     if let (Some(tasks), Some(each)) = (tasks, ranks_per_node) {
         srun.args([format!("--ntasks-per-node={each}"), format!("--nodes={}", tasks.div_ceil(each))]);
         // By itself that is only a maximum. But a plane that is larger than a node's processors can exceed it.

@@ -21,6 +21,7 @@ mod orphans;
 mod pass;
 mod passes;
 mod reason;
+mod restarts;
 mod server;
 mod sharing;
 mod signals;
@@ -32,7 +33,7 @@ use shoal::progress::ending::{SURVIVOR_STATUS, leave, set_errors_fatal};
 use shoal::progress::report;
 use shoal::{Communicator, link};
 
-pub use crate::duties::restarts;
+pub use crate::restarts::restarts;
 
 /// What a keeper does for the checkpoints that it holds. Each is local, and prints its own errors.
 #[derive(Clone, Copy)]

@@ -41,3 +41,6 @@ pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
+
+/// How often rank 0's keeper looks whether the hook before a restart has ended.
+pub const HOOK_POLL: Duration = Duration::from_millis(10);

@@ -53,6 +53,7 @@ pub struct Model {
     /// `None` once the model has hung up.
     pub link: Option<OwnedFd>,
     pub phase: Phase,
+    pub has_entered_loop: bool,
     /// What it has reported, and now waits to be killed for.
     pub report: Option<Reason>,
 }
@@ -92,6 +93,7 @@ impl Model {
             ending: None,
             link: Some(link),
             phase: if welcome.is_restartable { Phase::Restartable } else { Phase::Before },
+            has_entered_loop: false,
             report: None,
         })
     }
@@ -142,7 +144,7 @@ impl Model {
                     let (reply, file) = shelf::answer(call, file);
                     let _ = link::send(socket, &reply, file.as_ref().map(AsFd::as_fd));
                 }
-                Request::EnterLoop => self.phase = Phase::Restartable,
+                Request::EnterLoop => (self.phase, self.has_entered_loop) = (Phase::Restartable, true),
                 Request::EndSetup { is_from_checkpoint } => {
                     if let Some(feeder) = input.feeder() {
                         feeder.end_setup(is_from_checkpoint)?;

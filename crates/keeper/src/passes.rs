@@ -25,6 +25,7 @@ use crate::model::{Model, Phase, withhold_launchers_files};
 use crate::orphans::Orphans;
 use crate::pass::{Outcome, Post};
 use crate::reason::{self, Kind, Reason};
+use crate::restarts::Tally;
 use crate::votes::{Voter, is_overdue};
 use crate::{Error, Hooks, Result, duties, restarts, sharing, signals};
 
@@ -42,15 +43,17 @@ const HAS_MET_OUTAGE: u32 = 1 << 7;
 const HAS_OBEYED: u32 = 1 << 8;
 const HAS_NOT_OBEYED: u32 = 1 << 9;
 const WAS_NOT_ASKED: u32 = 1 << 10;
+/// It has started its model in this pass, or has run the hook that comes before.
+const HAS_STARTED: u32 = 1 << 11;
+const HAS_RUN_HOOK: u32 = 1 << 12;
 
 /// What all keepers know alike. A spare is told it when they meet.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct History {
     /// How often the keepers have met.
     passes: u64,
-    /// How many passes have ended in a fault.
-    restarts: u32,
-    /// How many in a row have, with no new checkpoint and no keeper lost, and how many of those by a crash.
+    tally: Tally,
+    /// How many passes in a row have ended in a fault, with no new checkpoint and no keeper lost, and how many of those by a crash.
     futile_passes: u32,
     crashes: u32,
     has_entered_loop: bool,
@@ -69,6 +72,8 @@ pub struct Keeper<'job> {
     is_new: bool,
     /// Why the last pass has ended, as far as is known here.
     cause: Option<Reason>,
+    /// Whether this keeper has done its part of a restart in this pass.
+    has_run_hook: bool,
     /// The count of commits when this pass began.
     commits: u64,
     /// When the passes have begun to be futile.
@@ -88,6 +93,7 @@ impl<'job> Keeper<'job> {
             history: History::default(),
             is_late,
             cause: None,
+            has_run_hook: false,
             commits: 0,
             futile_since: None,
         })
@@ -114,7 +120,16 @@ impl<'job> Keeper<'job> {
             self.post.input = Input::of_lost_rank(births.input.clone())?;
         }
         let pass = self.history.passes - 1;
-        self.post.during(None, || duties::before_pass(comm, pass).and_then(|()| Ok(comm.barrier()?)))?;
+        let mut variables = births.variables(comm.rank(), comm.is_replacement())?;
+        self.post.during(None, || duties::before_pass(comm, pass))?;
+        if comm.rank() == 0 {
+            let (tally, cause) = (self.history.tally, self.cause.as_ref().map_or("a fault", |it| &it.text));
+            let prepared = self.post.during(None, || tally.prepare(cause, variables.clone()));
+            self.orphans.iter().for_each(Orphans::kill);
+            self.has_run_hook = prepared.is_ok();
+            prepared?;
+        }
+        self.post.during(None, || comm.barrier())?;
         let cause = self.cause.take();
         let welcome = Welcome {
             pass,
@@ -125,7 +140,6 @@ impl<'job> Keeper<'job> {
             has_restarts: restarts().is_some(),
             site: comm.site(),
         };
-        let mut variables = births.variables(comm.rank(), comm.is_replacement())?;
         let has_entered_loop = self.history.has_entered_loop;
         crate::files::prepare(
             crate::files::Moment { pass, has_entered_loop, is_late: self.is_late, is_new },
@@ -198,11 +212,13 @@ impl<'job> Keeper<'job> {
             (IS_UNFINISHED, phase != Some(Phase::Leaving) || trouble.is_some()),
             (IS_FINAL, is_final && !has_obeyed),
             (IS_RESTARTABLE, self.post.is_restartable()),
-            (HAS_ENTERED_LOOP, matches!(phase, Some(Phase::Restartable | Phase::Leaving))),
+            (HAS_ENTERED_LOOP, model.is_some_and(|it| it.has_entered_loop)),
             (HAS_COMMITTED, word(Word::Commits).load(Relaxed) > self.commits),
             (HAS_CRASHED, matches!(kind, Some(Kind::Crash | Kind::FailedStart))),
             (HAS_MET_FAULT, kind > Some(Kind::Purpose)),
             (HAS_MET_OUTAGE, kind == Some(Kind::Outage)),
+            (HAS_STARTED, model.is_some()),
+            (HAS_RUN_HOOK, std::mem::take(&mut self.has_run_hook)),
             (HAS_OBEYED, has_obeyed),
             (HAS_NOT_OBEYED, !has_obeyed),
             (WAS_NOT_ASKED, signals::open_request().is_none()),
@@ -224,24 +240,26 @@ impl<'job> Keeper<'job> {
         let history = &mut self.history;
         history.has_entered_loop |= raised & HAS_ENTERED_LOOP != 0;
         let is_fault = has_lost_keeper || raised & HAS_MET_FAULT != 0;
-        if has_lost_keeper || raised & HAS_COMMITTED != 0 {
+        let has_started = raised & HAS_STARTED != 0;
+        // With restarts, only their count bounds the starts of the model.
+        if has_lost_keeper || raised & HAS_COMMITTED != 0 || has_started && restarts().is_some() {
             (history.futile_passes, history.crashes, self.futile_since) = (0, 0, None);
         }
-        history.restarts += u32::from(is_fault);
+        history.tally.count(has_started, raised & HAS_RUN_HOOK != 0, is_fault);
         history.futile_passes += u32::from(is_fault && !has_lost_keeper);
         history.crashes += u32::from(raised & HAS_CRASHED != 0 && !has_lost_keeper);
         // An outage is waited for, however many passes that takes.
         let since = *self.futile_since.get_or_insert_with(Instant::now);
         let may_pass = raised & HAS_MET_OUTAGE != 0 && !is_overdue(&self.comm, since);
         let why = match restarts() {
-            Some(most) => (history.restarts > most).then(|| format!("all {most} restarts are used up")),
+            Some(most) if history.tally.restarts > most => Some(format!("no restart is left of {most}")),
             None if history.crashes >= CRASHES => {
                 Some(format!("the model has failed {CRASHES} times with no new checkpoint"))
             }
-            None if history.futile_passes >= FUTILE_PASSES && !may_pass => {
+            _ if history.futile_passes >= FUTILE_PASSES && !may_pass => {
                 Some(format!("{FUTILE_PASSES} recoveries in a row have not helped"))
             }
-            None => None,
+            _ => None,
         };
         // A spare that has missed the meeting has other counts, and clocks differ.
         let voter = Voter { comm: &self.comm, hooks: self.hooks };

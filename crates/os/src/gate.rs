@@ -21,7 +21,9 @@ use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::descriptor::{Checked, above_standard};
-use crate::limits::{GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS};
+use crate::limits::{
+    GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS,
+};
 use crate::process::{request_time_slice, spawn_library_thread};
 
 /// The longest time between two looks at the lease. The looks fall on multiples of it by the wall clock, as heartbeats do.

@@ -60,6 +60,7 @@ pub mod unbuffering;
 mod uncached;
 pub mod unnoticed;
 pub mod unwinding;
+pub mod warden;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;

@@ -9,6 +9,7 @@ pub mod long {
     mod mishaps;
     mod moved_arrays;
     mod resilient_loop;
+    mod restarts;
     mod rollback;
     mod saving;
     mod set_up;

@@ -51,6 +51,8 @@ static ON_LOAD: extern "C" fn() = {
                 report_line(rank, verb);
             }
         });
+        // If this fails, `MPI_Init` tries again, and says why.
+        let _ = shoal::progress::gate::follow_keepers_lease();
     }
     on_load
 };

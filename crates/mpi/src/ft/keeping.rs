@@ -29,6 +29,14 @@ pub fn wants_keeper() -> bool {
     shoal_keeper::may_enter_early() && is_wanted()
 }
 
+/// For `MPI_Init` in a program that has loaded the library late, as Python does.
+pub fn enter_keeper_for_restarts() {
+    if shoal_keeper::restarts().is_some() && shoal_keeper::may_enter_early() {
+        crate::guard::end_on_panic();
+        shoal_checkpoint::enter_keeper();
+    }
+}
+
 pub fn enter_keeper() -> Result {
     match init::get() {
         Ok(job) => shoal_checkpoint::enter_keeper_late(&Communicator::world_of(job))?,

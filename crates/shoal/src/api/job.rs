@@ -24,6 +24,10 @@ pub fn init() -> Result<Job> {
     if CALLED.swap(true, Ordering::Relaxed) {
         return Err(Error::startup("a process can join its job only once"));
     }
+    let has_keeper = crate::link::is_keeper() || std::env::var_os(crate::link::VARIABLE).is_some();
+    if !has_keeper && crate::init::settings::Settings::from_env().is_ok_and(|it| it.restarts > 0) {
+        return Err(Error::startup("restarts need a keeper, so call shoal_checkpoint::enter_keeper() first in main"));
+    }
     let (raw, world, _alone) = raw::Job::join()?;
     Ok(Job { raw, world: world.into() })
 }

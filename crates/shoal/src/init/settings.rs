@@ -22,6 +22,8 @@ pub struct Settings {
     pub addresses: Vec<Address>,
     /// `SHOAL_ALGORITHM`
     pub algorithm: Option<String>,
+    /// `SHOAL_BEFORE_RESTART`
+    pub before_restart: Option<String>,
     /// `SHOAL_CHECKPOINT_DIR`
     pub checkpoint_directory: Option<PathBuf>,
     /// `SHOAL_CHECKPOINT_INTERVAL`
@@ -57,6 +59,8 @@ pub struct Settings {
     pub rack: Option<String>,
     /// `SHOAL_REPORT`
     pub report: Option<PathBuf>,
+    /// `SHOAL_RESTARTS`
+    pub restarts: u32,
     /// `SHOAL_RESUME`
     pub resume: Resume,
     /// `SHOAL_ROLE`
@@ -170,6 +174,16 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.algorithm = Some(name)),
     },
     Setting {
+        name: "SHOAL_BEFORE_RESTART",
+        takes: "a command for `sh`",
+        default: "no command",
+        about: "Runs once before each of `SHOAL_RESTARTS`, where rank 0 does, when no old rank can write. The job fails if it does, or if it outlasts `SHOAL_STARTUP_DEADLINE`. Give it to every process.",
+        apply: |settings, text| {
+            settings.before_restart = Some(text.into());
+            Some(())
+        },
+    },
+    Setting {
         name: "SHOAL_CC",
         takes: "a command",
         default: "cc",
@@ -249,7 +263,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_GATE",
         takes: "on or off",
         default: "off",
-        about: "For a program that recovers by hand: a rank that is out of touch with the job is held, and ends if it is left out. An agree, shrink or rebuild then returns only when no such rank can write. The resilient loop always does this. Give it to every process.",
+        about: "For a program that recovers by hand: a rank that is out of touch with the job is held, and ends if it is left out. An agree, shrink or rebuild then returns only when no such rank can write. The resilient loop and `SHOAL_RESTARTS` always do this. Start-up fails unless every process has the same.",
         apply: |settings, text| switch(text).map(|on| settings.gate = on),
     },
     Setting {
@@ -260,6 +274,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| {
             text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.handover = Some(fd))
         },
+    },
+    Setting {
+        name: "SHOAL_JOB_START",
+        takes: "seconds since 1970",
+        default: "unknown",
+        about: "Set for the command of `SHOAL_BEFORE_RESTART`, so that it can tell this job's restart files from older ones.",
+        apply: |_, _| Some(()),
     },
     Setting {
         name: "SHOAL_JOIN",
@@ -335,6 +356,13 @@ pub const SETTINGS: &[Setting] = &[
         default: "no report",
         about: "Where rank 0 writes a page that shows where the job's time went. Give it to every process.",
         apply: |settings, text| path(text).map(|path| settings.report = Some(path)),
+    },
+    Setting {
+        name: "SHOAL_RESTARTS",
+        takes: "a count",
+        default: "0",
+        about: "How often the program is started again after a fault, to go on from restart files of its own. Start-up fails unless every process has the same.",
+        apply: |settings, text| text.parse().ok().map(|count| settings.restarts = count),
     },
     Setting {
         name: "SHOAL_RESUME",
@@ -420,6 +448,7 @@ impl Default for Settings {
         Self {
             addresses: Vec::new(),
             algorithm: None,
+            before_restart: None,
             checkpoint_directory: None,
             checkpoint_interval: Duration::from_secs(10 * 60),
             deadline: Duration::from_secs(60 * 60),
@@ -437,6 +466,7 @@ impl Default for Settings {
             program: None,
             rack: None,
             report: None,
+            restarts: 0,
             resume: Resume::Off,
             role: None,
             single_copy: true,
@@ -518,12 +548,13 @@ impl Settings {
     pub fn from_variables(
         variables: impl Iterator<Item = (OsString, OsString)>,
     ) -> Result<Self, SettingsError> {
-        let mut settings = Self::default();
+        let (mut settings, mut has_restarts) = (Self::default(), false);
         for (name, value) in variables {
             let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
             if !name.starts_with(PREFIX) || value.is_empty() {
                 continue;
             }
+            has_restarts |= name == "SHOAL_RESTARTS";
             match SETTINGS.iter().find(|setting| setting.name == name) {
                 Some(setting) => (setting.apply)(&mut settings, &value).ok_or_else(|| SettingsError {
                     name: setting.name,
@@ -534,6 +565,10 @@ impl Settings {
             }
         }
         settings.algorithm.as_deref().map_or(Ok(()), check_algorithm)?;
+        if settings.before_restart.is_some() && !has_restarts {
+            let takes = "a count (--restarts) if there is a command before each restart".into();
+            return Err(SettingsError { name: "SHOAL_RESTARTS", value: String::new(), takes });
+        }
         Ok(settings)
     }
 }

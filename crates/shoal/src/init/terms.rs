@@ -25,8 +25,11 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
     vec![
         ("the build of Shoal", build_name().into()),
         ("SHOAL_ALGORITHM", settings.algorithm.clone().unwrap_or("unset".into())),
+        ("SHOAL_BEFORE_RESTART", is_set(&settings.before_restart)),
         ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
+        ("SHOAL_GATE", if settings.gate { "on" } else { "off" }.into()),
         ("SHOAL_JOIN_DIR", is_set(&settings.join_directory)),
+        ("SHOAL_RESTARTS", settings.restarts.to_string()),
         ("SHOAL_SPARES", settings.spares.to_string()),
         ("SHOAL_TIMEOUTS", if settings.timeouts { "on" } else { "off" }.into()),
         ("SHOAL_TRANSPORT", settings.transport.to_string()),

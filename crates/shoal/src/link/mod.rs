@@ -203,6 +203,8 @@ pub(crate) fn finish() {
             await_kill()
         }
         IS_RESTARTABLE.store(false, Relaxed);
+    }
+    if is_kept() {
         shoal_os::gate::remove();
     }
 }

@@ -1,15 +1,17 @@
 //! Which lease a process's [gate] follows: its keeper's, or else its own.
 
 use std::io;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use shoal_agent::LEASE_TERM;
 use shoal_os::gate::{self, Lapse};
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
+use super::limits::KEEPERS_GRACE;
 use super::{Runtime, ending};
+use crate::init::settings::Settings;
 use crate::link;
 
 // A lease reaches the timers in time, even if the agent has to be taken over on the way.
@@ -27,10 +29,16 @@ fn explain(cause: io::Error) -> io::Error {
     io::Error::new(cause.kind(), text)
 }
 
-/// From now on a kept model runs only under its keeper's lease. It is for the keeper to end one whose lease stays away.
+/// From now on a kept model runs only under its keeper's lease. If that stays away, a keeper in a vote gives up first.
 pub fn follow_keepers_lease() -> io::Result<()> {
     if link::is_kept() && !FOLLOWS_KEEPERS_LEASE.load(SeqCst) {
-        gate::install(link::lease(), Duration::MAX, drop).map_err(explain)?;
+        let patience = Settings::from_env().unwrap_or_default().outage_deadline + KEEPERS_GRACE;
+        let give_up = |lapse| {
+            if lapse == Lapse::Overdue {
+                ending::leave_at_gate(lapse)
+            }
+        };
+        gate::install(link::lease(), patience, give_up).map_err(explain)?;
         FOLLOWS_KEEPERS_LEASE.store(true, SeqCst);
     }
     Ok(())

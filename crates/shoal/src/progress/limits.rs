@@ -164,6 +164,9 @@ pub const CONFIRM_MEMBERS_TIME: Duration = Duration::from_secs(8);
 /// How long a change to a file waits for the lease. A cut takes that away after 3 seconds, so the error comes within 10.
 pub const LEASE_TIMEOUT: Duration = Duration::from_millis(4500);
 
+/// How much longer than `SHOAL_OUTAGE_DEADLINE` a kept model waits for its lease. Its keeper's deadline runs only from its first vote.
+pub const KEEPERS_GRACE: Duration = Duration::from_secs(30);
+
 // A check of membership does not outlast the wait for lapsed leases.
 const _: () = assert!(
     shoal_agent::LEASE_TERM.as_millis() + MEMBERSHIP_TERM.as_millis()
