@@ -17,8 +17,6 @@
 //! | [`held_news`] | When may ranks go on with it? |
 //! | [`admission`] | Which new nodes have joined? |
 
-#![expect(missing_docs)]
-
 mod admission;
 mod agreement;
 pub mod control;
@@ -55,7 +53,10 @@ use self::gossip::Gossip;
 use self::held_news::HeldNews;
 pub use self::lease::Grant;
 use self::lease::LeftOut;
-pub use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, LEASE_TERM, LONGEST_LEASE, OUTAGE_DEADLINE};
+pub use self::limits::{
+    ANSWER_DEADLINE, ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, LEASE_TERM, LONGEST_LEASE, OUTAGE_DEADLINE,
+    SILENCE_FOUND,
+};
 use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};

@@ -62,7 +62,8 @@ impl Tally {
         let Some(most) = restarts().filter(|_| self.is_hook_due) else { return Ok(()) };
         shoal::progress::report(&format!("restart {} of {most}, after: {cause}", self.restarts));
         // The hook is no rank, even if it runs a program that uses MPI.
-        let is_ranks = |name: &[u8]| [&b"PMI_"[..], b"PMIX_", b"SHOAL_"].iter().any(|it| name.starts_with(it));
+        let is_ranks =
+            |name: &[u8]| [&b"PMI_"[..], b"PMIX_", b"SHOAL_"].iter().any(|it| name.starts_with(it));
         variables.retain(|name, _| !is_ranks(name.as_encoded_bytes()));
         let start = self.job_start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         variables.insert("SHOAL_JOB_START".into(), format!("{:.3}", start.as_secs_f64()).into());

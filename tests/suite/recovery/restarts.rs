@@ -10,7 +10,7 @@ use super::checkpoints::Site;
 const RESTARTED: &str = "start hook done start";
 
 fn basin() -> Program {
-    Program::cxx("basin", "-fopenmp tests/programs/basin.cc")
+    Program::fortran("basin", "-w -fopenmp -Wl,--no-as-needed -lstdc++ tests/programs/basin.cc")
 }
 
 fn hook(arguments: &str) -> String {
@@ -77,7 +77,12 @@ fn a_killed_node_is_replaced_by_spares() {
 
 #[test]
 fn a_frozen_node_writes_nothing_when_it_wakes_beside_its_replacement() {
-    outlives("", "--restarts 1 --spares 2 --fault pause:node=0@1s --fault resume:node=0@12500ms", "", RESTARTED);
+    outlives(
+        "",
+        "--restarts 1 --spares 2 --fault pause:node=0@1s --fault resume:node=0@12500ms",
+        "",
+        RESTARTED,
+    );
 }
 
 #[test]
@@ -88,7 +93,10 @@ fn a_node_that_is_cut_off_is_replaced() {
 #[test]
 fn a_crash_of_rank_0_in_a_restart_file_needs_no_spare() {
     let run = outlives("crash", "--restarts 1", "", RESTARTED);
-    assert!(run.stderr.contains("restart 1 of 1, after: rank 0 on node node0 was killed by SIGSEGV"), "{run}");
+    assert!(
+        run.stderr.contains("restart 1 of 1, after: rank 0 on node node0 was killed by SIGSEGV"),
+        "{run}"
+    );
 }
 
 #[test]
@@ -125,7 +133,10 @@ fn a_hook_that_hangs_is_killed_with_all_that_it_has_started() {
     fs::write(site.path("trouble"), "setsid sh -c 'echo $$ > sleeper; exec sleep 100' & sleep 100").unwrap();
     let job = job(&site, "crash").layout("3x2").options("--restarts 3").env("SHOAL_STARTUP_DEADLINE", "15s");
     let run = job.env("SHOAL_BEFORE_RESTART", &hook("trouble")).run();
-    assert!(!run.status.success() && run.stderr.contains("has not ended within SHOAL_STARTUP_DEADLINE"), "{run}");
+    assert!(
+        !run.status.success() && run.stderr.contains("has not ended within SHOAL_STARTUP_DEADLINE"),
+        "{run}"
+    );
     let sleeper = fs::read_to_string(site.path("sleeper")).unwrap();
     assert!(fs::read_link(format!("/proc/{}/exe", sleeper.trim())).is_err(), "{run}");
     assert_eq!(events(&site), "start hook", "{run}");
@@ -168,7 +179,8 @@ fn settings_do_the_same_under_other_launchers() {
     let launchers: [fn(&Job) -> Run; 2] = [|job| job.run_under_hydra(6), |job| job.run_under_open_mpi("", 6)];
     for launch in launchers {
         let site = Site::new();
-        let run = launch(&job(&site, "crash").env("SHOAL_RESTARTS", "1").env("SHOAL_BEFORE_RESTART", &hook("")));
+        let run =
+            launch(&job(&site, "crash").env("SHOAL_RESTARTS", "1").env("SHOAL_BEFORE_RESTART", &hook("")));
         assert!(run.status.success() && events(&site) == RESTARTED, "{run}");
     }
 }

@@ -27,7 +27,7 @@ use std::collections::VecDeque;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
     At, Buffer, BufferGuard, Envelope, ExposedBuffer, FIRST_OWN_TAG, Fabric, Frame, FromReceiver, FromSender,
-    Header,
+    Header, Tag, WindowMessage,
 };
 
 use super::buffer_guard::Sums;
@@ -37,7 +37,7 @@ use crate::base::limits::{
     TENTATIVE_FETCH_PASSES,
 };
 use crate::base::{Error, Outcome, Request};
-use crate::worker::{Payload, PeerTable, Worker};
+use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// The size of all but the last fragment of a message to or from `peer`.
 pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {
@@ -100,8 +100,7 @@ impl<M> Transfer<M> {
         let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
         let from = peer_table.group.process(source);
         // A store in a window, between the arrival and the checksum, would look like damage.
-        let is_put = peer_table.has_volatile_data
-            && self.envelope.tag == crate::WindowMessage::Data as shoal_wire::Tag;
+        let is_put = peer_table.has_volatile_data && self.envelope.tag == WindowMessage::Data as Tag;
         if bytes >= POSTED_RECEIVE_BYTES
             && !is_put
             && worker.is_remote(from)
@@ -193,6 +192,7 @@ impl<M: Clone> Transfers<M> {
         peer_table: &PeerTable,
         (number, offset, guard): (u64, usize, Option<BufferGuard>),
         fragment: Payload<M>,
+        landing: Landing,
     ) {
         let bytes = fragment.bytes;
         let is_next = |transfer: &Transfer<M>| {
@@ -206,8 +206,9 @@ impl<M: Clone> Transfers<M> {
             worker.release_buffers(transfer.request);
             let to = At(&transfer.buffer.memory, offset);
             match guard {
-                Some(_) => transfer.sums.store(worker, fragment, to),
-                None => worker.store_payload(fragment.at, to, bytes),
+                Some(_) => transfer.sums.store(worker, fragment, to, landing),
+                None if landing == Landing::InPlace => {}
+                None => worker.copy(fragment.at, to, bytes),
             }
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
@@ -285,7 +286,12 @@ impl<M: Clone> Transfers<M> {
         if read {
             transfer.stored_bytes += bytes;
             if is_staged {
-                transfer.sums.store(worker, Payload { at: landing, bytes, checksum: None }, to);
+                transfer.sums.store(
+                    worker,
+                    Payload { at: landing, bytes, checksum: None },
+                    to,
+                    Landing::Elsewhere,
+                );
             } else if transfer.guard.is_some() {
                 transfer.sums.add(&mut worker.fabric, to, bytes);
             }

@@ -1,11 +1,11 @@
 //! The target's side: serving batches, and confirming long puts.
 
 use shoal_plan::Rank;
-use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame};
+use shoal_wire::{At, Cause, Fabric, Failure, Frame, RangeSet, RmaFrame, WindowMessage};
 
-use super::{WindowMessage, empty};
+use super::{empty, pattern_of};
 use crate::comm::Comm;
-use crate::worker::Worker;
+use crate::worker::{Guarding, Worker};
 
 impl<F: Fabric> Comm<F> {
     #[inline(never)]
@@ -37,10 +37,10 @@ impl<F: Fabric> Comm<F> {
                 self.close(worker, self.peer_table.blame(from, Cause::OutsideWindow));
             }
             (Some(result), RmaFrame::BatchForReply) => {
-                self.send_for_window(worker, from, WindowMessage::Reply, result);
+                self.send_for_window(worker, from, WindowMessage::Reply, result, Guarding::Off);
             }
             (Some(space), RmaFrame::BatchBeforeData) => {
-                let receive = self.receive(worker, WindowMessage::Data.sent_by(from), space);
+                let receive = self.receive(worker, pattern_of(WindowMessage::Data, from), space);
                 self.window_mut().arriving.push_back((from, receive));
             }
             (Some(_), _) => {}
@@ -62,7 +62,7 @@ impl<F: Fabric> Comm<F> {
     }
 
     fn hear_of_freeing(&mut self, worker: &mut Worker<F>, from: Rank) {
-        let signals = [WindowMessage::Posted, WindowMessage::Completed].map(|it| Some(it.sent_by(from)));
+        let signals = [WindowMessage::Posted, WindowMessage::Completed].map(|it| Some(pattern_of(it, from)));
         if self.incoming.unmatched().any(|(receive, _)| signals.contains(&self.incoming.pattern_of(receive)))
         {
             self.close(worker, self.peer_table.blame(from, Cause::FreedInEpoch));
@@ -89,7 +89,13 @@ impl<F: Fabric> Comm<F> {
         let has_moved = !ended.is_empty();
         for (origin, result) in ended {
             match result {
-                Ok(_) => drop(self.send_for_window(worker, origin, WindowMessage::Stored, empty(worker))),
+                Ok(_) => drop(self.send_for_window(
+                    worker,
+                    origin,
+                    WindowMessage::Stored,
+                    empty(worker),
+                    Guarding::Off,
+                )),
                 // Any other error has closed the communicator already.
                 Err(_) => self.close(worker, self.peer_table.blame(origin, Cause::ChangedPut)),
             }
