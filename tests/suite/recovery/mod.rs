@@ -6,8 +6,10 @@ pub mod long {
     mod checkpoints;
     mod gate;
     mod joining;
+    mod keepers;
     mod mishaps;
     mod moved_arrays;
+    mod proof;
     mod resilient_loop;
     mod restarts;
     mod rollback;
@@ -17,3 +19,5 @@ pub mod long {
     pub mod spares;
     mod streams;
 }
+
+mod mitgcm_hook;

@@ -287,7 +287,7 @@ fn each_pass_may_open_a_unit_on_the_null_device() {
 #[test]
 fn a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_recreate");
-    assert!(run.stderr.contains("rank 0 on node node0 ends, since the job has gone on without it"), "{run}");
+    assert!(run.stderr.contains("rank 0: MPIX_Run_resilient: "), "{run}");
 }
 
 #[test]

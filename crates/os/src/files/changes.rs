@@ -3,7 +3,7 @@
 //! A file may be closed long before the commit that covers it, and no list of the kernel's then has it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, CString, OsStr};
 use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -41,7 +41,7 @@ pub fn watch() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
         log().entries.reserve_exact(CHANGED_NAMES_BYTES);
-        intercept(CALLS);
+        intercept(CALLS, "");
     });
 }
 
@@ -60,6 +60,15 @@ pub fn note(call: &Call) {
             note(NAMED, from);
             note(MOVED_HERE, to);
         }
+    }
+}
+
+/// For a file that Shoal itself has opened for writing on the program's behalf.
+pub fn note_written(path: &Path) {
+    if let Some(path) =
+        std::path::absolute(path).ok().and_then(|it| CString::new(it.as_os_str().as_bytes()).ok())
+    {
+        log().add(WRITTEN, &path);
     }
 }
 
@@ -125,6 +134,10 @@ pub fn sync(closed: Vec<(PathBuf, u64)>, open: &[OpenFile], spared: &OsStr) -> i
         let target = if kind == NAMED { None } else { fs::canonicalize(&path).ok() };
         if let Some(target) = &target {
             sync_contents(target, kind == MOVED_HERE, open).map_err(|cause| cannot_write(target, cause))?;
+        }
+        if kind == WRITTEN && !super::undo::is_logging() {
+            // An earlier run may have left a log under this name.
+            super::undo::forget(target.as_ref().unwrap_or(&path))?;
         }
         manifest::current().update(target.as_ref().unwrap_or(&path), before);
         let name = target.filter(|_| kind == WRITTEN).unwrap_or(path);

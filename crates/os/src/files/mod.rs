@@ -16,7 +16,10 @@ pub(crate) mod hold;
 mod manifest;
 mod places;
 mod python;
+mod reconnect;
 pub mod setup;
+pub mod start;
+mod undo;
 
 use std::ffi::OsStr;
 use std::os::fd::RawFd;
@@ -24,13 +27,14 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::{io, mem};
 
+pub use self::changes::note_written;
 use self::formats::Libraries;
 pub use self::manifest::Manifest;
 use self::manifest::stamp;
 use self::python::Python;
 use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
 use crate::fortran_units::Units;
-use crate::interception::unseen;
+use crate::interception::{seen, unseen};
 use crate::limits::{REST_TIMEOUT, UNIT_TIMEOUT};
 use crate::open_files::{OpenFile, cannot_write, check, list_regular};
 
@@ -100,7 +104,8 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
     if libraries.code.is_empty() {
         return Ok(());
     }
-    let formatted = open.iter().find(|file| file.is_output() && formats::format_of(file).is_some());
+    let formatted =
+        open.iter().find(|file| file.is_output() && formats::format_of(file.descriptor).is_some());
     // A new file is empty for as long as its library has buffered all of it.
     let _hold = match formatted.or(bare.first().copied()) {
         Some(file) => hold::hold_others(&libraries.code, UNIT_TIMEOUT)
@@ -112,7 +117,8 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
         },
     };
     // SAFETY: the other threads are held outside.
-    unsafe { libraries.flush(open) }
+    seen(|| unsafe { libraries.flush(open) })?;
+    undo::end_logs(|_| true)
 }
 
 fn flush_cpp(outputs: &[OpenFile]) -> io::Result<()> {
@@ -179,6 +185,12 @@ fn sync_files(open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
 fn sync_descriptor(file: &OpenFile) -> io::Result<()> {
     // SAFETY: it takes no pointer.
     unless_pointless(check(unsafe { libc::fdatasync(file.descriptor) }))
+}
+
+/// For an error that no call can return.
+fn give_up(cause: io::Error) -> ! {
+    eprintln!("shoal: {cause}");
+    crate::process::exit_now(1)
 }
 
 fn blame(descriptor: RawFd, cause: io::Error) -> io::Error {
