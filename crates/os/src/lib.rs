@@ -45,6 +45,7 @@ mod transfer;
 mod uncached;
 pub mod unnoticed;
 pub mod unwinding;
+pub mod warden;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use file_limit::with_hard_limit;
