@@ -39,6 +39,7 @@ mod limits;
 mod memory;
 mod partners;
 mod program;
+mod proof;
 mod rescue;
 mod resilient;
 mod run;
@@ -50,6 +51,7 @@ pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result};
 pub use crate::keeping::{enter_keeper, enter_keeper_late};
+pub use crate::proof::{is_watching, note_race};
 pub use crate::resilient::{enter_loop, run_resilient};
 pub use crate::windows::{Moments, WindowUse};
 

@@ -40,9 +40,19 @@ impl<'job> Communicator<'job> {
             self.raw.start_on_own_memory(Action::vector_coll(Flow::AllToAll, Some(inputs), outputs));
         Shipment { job: self.job, request, spaces }
     }
+
+    /// Starts a [`barrier`](Self::barrier), which is a shipment of nothing.
+    pub fn start_barrier(&self) -> Shipment<'job> {
+        Shipment { job: self.job, request: self.raw.start_on_own_memory(Action::BARRIER), spaces: Vec::new() }
+    }
 }
 
 impl<B: Bytes> Shipment<'_, B> {
+    /// Makes some progress, and says whether [`wait`](Self::wait) would return at once.
+    pub fn is_complete(&self) -> bool {
+        self.job.are_complete(std::iter::once(self.request))
+    }
+
     /// Waits for the end, and gives the blocks that were received, in the order in which they were listed.
     pub fn wait(mut self) -> Result<Vec<B>> {
         let request = std::mem::replace(&mut self.request, raw::Request::DONE);
