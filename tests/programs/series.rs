@@ -1,11 +1,11 @@
-//! The twin of series.c. After step 25, the first rank 0 stops until its replacement has reached step 35.
+//! The twin of series.c. After step 25, the first rank 0 stops, with its keeper, until its replacement has reached step 35.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, getpid, getppid, kill_process};
 use shoal_checkpoint::{Array, Result, run_resilient};
 
 fn open_series(length: u64) -> BufWriter<File> {
@@ -15,13 +15,20 @@ fn open_series(length: u64) -> BufWriter<File> {
 }
 
 fn fall_asleep() {
-    fs::write("sleeper", std::process::id().to_string()).unwrap();
+    fs::write("sleeper", format!("{} {}", std::process::id(), std::os::unix::process::parent_id())).unwrap();
+    kill_process(getppid().unwrap(), Signal::STOP).unwrap();
     kill_process(getpid(), Signal::STOP).unwrap();
 }
 
+/// The sleeper gets a head start on its keeper, which ends it.
 fn see_sleeper_out() {
-    let sleeper = fs::read_to_string("sleeper").unwrap();
-    kill_process(Pid::from_raw(sleeper.parse().unwrap()).unwrap(), Signal::CONT).unwrap();
+    let note = fs::read_to_string("sleeper").unwrap();
+    fs::create_dir("woken").unwrap();
+    let (sleeper, keeper) = note.split_once(' ').unwrap();
+    for process in [sleeper, keeper] {
+        kill_process(Pid::from_raw(process.parse().unwrap()).unwrap(), Signal::CONT).unwrap();
+        thread::sleep(Duration::from_millis(500));
+    }
     while fs::metadata(format!("/proc/{sleeper}/exe")).is_ok() {
         thread::sleep(Duration::from_millis(1));
     }
@@ -46,7 +53,7 @@ fn main() -> Result {
             }
             match (world.rank(), step[0], job.is_replacement()) {
                 (0, 25, false) => fall_asleep(),
-                (0, 35, _) => see_sleeper_out(),
+                (0, 35, _) if fs::metadata("woken").is_err() => see_sleeper_out(),
                 _ => {}
             }
         }

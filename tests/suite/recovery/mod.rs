@@ -11,6 +11,7 @@ pub mod long {
     mod moved_arrays;
     mod proof;
     mod resilient_loop;
+    mod restarts;
     mod rollback;
     mod saving;
     mod set_up;
@@ -18,3 +19,5 @@ pub mod long {
     pub mod spares;
     mod streams;
 }
+
+mod mitgcm_hook;
