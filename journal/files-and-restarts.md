@@ -62,7 +62,7 @@ Nothing is cut back to its length at the commit, for the same record's sake. A m
 
 ## Streams from before the loop
 
-The jump left a survivor's stream wherever the failed pass had got to. It took 700 lines to move such streams beyond their ends and watch
+The jump left a survivor's stream wherever the failed pass had got to. It took 470 lines to move such streams beyond their ends and watch
 for reads, and one wrong answer remained. A fresh process has each stream where its set-up leaves it, which is right for a read.
 It is wrong for a write, which would go over the committed records.
 
@@ -71,7 +71,7 @@ Putting the stream at its old place makes the first read nothing, and leaving it
 decides: a write takes the stream to its place at the checkpoint, and a read or a seek leaves it. A C stream or a descriptor whose
 file the loop has written goes there at once, since not every write can be intercepted. One that stood at its end goes to the present end.
 
-A model that reads on from step to step is no longer stopped by these rules. [The proof of a recovery](../docs/recovery.md) finds it, as it finds any forgotten state.
+A model that reads on from step to step is no longer stopped by these rules. Its place is forgotten state, which the proof of a recovery looks for.
 
 ## HDF5 between two flushes
 

@@ -38,7 +38,13 @@ fn a_commit_fails_if_a_stream_has_lost_a_buffer() {
 
 #[test]
 fn a_commit_fails_if_it_cannot_write_out_a_unit() {
-    assert_failed(&run(&Site::new(), &in_fortran(), "10 full"), "series: File too large");
+    // The model's limit on sizes would stop the record of the proof first.
+    let run = Site::new()
+        .job("SHOAL_PROOF=off", &in_fortran(), "10 full")
+        .layout("3x1")
+        .options("--spares 1")
+        .run();
+    assert_failed(&run, "series: File too large");
 }
 
 #[test]
