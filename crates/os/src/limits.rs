@@ -184,9 +184,6 @@ pub(crate) const INDEXED_VALUES_PER_PART: usize = 12;
 /// A Fortran unit or a C stream that stays locked for this long is taken to be locked for good.
 pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The stack of the thread that finds that out.
-pub const UNIT_PROBE_STACK_BYTES: usize = 256 << 10;
-
 /// It is lowered only if so many numbers below it stay free.
 pub const FREE_DESCRIPTORS: usize = 8;
 
@@ -212,6 +209,9 @@ pub const GATE_THREADS: usize = 1 << 15;
 /// The gate's thread may have to take leave of a launcher.
 pub const GATE_STACK_BYTES: usize = 256 << 10;
 
+/// How long a program is kept waiting for its gate.
+pub const GATE_START_TIME: Duration = Duration::from_millis(50);
+
 /// A short slice lets the gate's thread in ahead of one that computes.
 pub const GATE_TIME_SLICE: Duration = Duration::from_micros(300);
 
@@ -221,3 +221,7 @@ pub const CHANGED_NAMES_BYTES: usize = 1 << 20;
 /// A commit searches memory for C++'s streams in pieces that fit a core's cache. It leaves out a sanitiser's vast reservations.
 pub const SEARCH_PIECE_BYTES: usize = 256 << 10;
 pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
+
+/// An HDF5 file's undo log takes old bytes in blocks. It takes at most so many ahead of need, 16 MiB, to save syncs.
+pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
+pub const UNDO_FORESEEN_BLOCKS: usize = 1024;

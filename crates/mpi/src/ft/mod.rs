@@ -1,8 +1,9 @@
 //! Going on after a failure: ULFM's calls, and a rebuild with spares.
 
 pub(crate) mod arrays;
-mod baseline;
+pub(crate) mod keeping;
 pub(crate) mod resilient;
+pub(crate) mod watch;
 
 use std::cell::Cell;
 use std::ffi::c_int;

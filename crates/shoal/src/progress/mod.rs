@@ -70,6 +70,8 @@ pub struct Runtime {
     pub(crate) profiler: OnceLock<Profiler>,
     /// Names the job in public. The secret cannot be worked out from it.
     pub(crate) job_id: u64,
+    /// Only the job's processes know it.
+    pub(crate) sealing_key: [u8; 16],
 }
 
 impl Runtime {
@@ -93,6 +95,7 @@ impl Runtime {
         } = joined;
         let node = directory.node_of(me);
         let job_id = u64::from_le_bytes(*secret.mac("job id", &[]).first_chunk().expect("a MAC has 8 bytes"));
+        let sealing_key = secret.mac("sealing", &[]);
         let setup = AgentSetup {
             directory: directory.clone(),
             node,
@@ -138,6 +141,7 @@ impl Runtime {
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
             job_id,
+            sealing_key,
         };
         runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
         Ok(runtime)
@@ -225,6 +229,13 @@ impl Runtime {
         self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_os::exit::is_in_signal_handler()
     }
 
+    /// Has `notice` called, under the lock, whenever the engine may have news. It replaces the one before.
+    pub(crate) fn on_tick(&self, notice: state::Notice) {
+        let mut state = self.lock.enter();
+        state.on_tick = Some(notice);
+        State::leave(state);
+    }
+
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
     pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut dyn Bootstrap) -> T) -> Option<T> {
         Some(talk(self.launcher.lock().ok()?.as_deref_mut()?))
@@ -255,7 +266,8 @@ impl Runtime {
     /// good order.
     pub fn stop(&self) {
         self.stop_following_own_lease();
-        self.profiler.get().inspect(|profiler| profiler.publish(self));
+        // The report is the model's.
+        self.profiler.get().filter(|_| !crate::link::is_keeper()).inspect(|profiler| profiler.publish(self));
         self.stop_service();
         let mut state = self.lock.enter();
         state.await_receipt();
