@@ -51,8 +51,8 @@ def scaled_down(line):
 
 
 def pattern_for(shown: str) -> str:
-    """What a line of output must match. Measurements, and whatever depends on just when a fault falls, may differ."""
-    steady = re.split("(?<=going on from )|(?<=, after: )|(?<= delays a message by )", shown)[0]
+    """What a line of output must match. What depends on the machine, or on just when a fault falls, may differ."""
+    steady = re.split("(?<=going on from )|(?<=, after: )|(?<= delays a message by )|(?<=^digest )", shown)[0]
     return re.sub(r"\d+", r"\\d+", re.escape(steady)) if shown.startswith("shoal: ") else re.escape(steady)
 
 
@@ -62,6 +62,7 @@ def shoal(*arguments):
 
 class Commands(unittest.TestCase):
     def setUp(self):
+        self.digests = set()
         self.home = Path(tempfile.mkdtemp())
         self.addCleanup(shutil.rmtree, self.home)
         for name in "examples", "tests":
@@ -86,6 +87,9 @@ class Commands(unittest.TestCase):
         output = self.type_in(f"exec 2>&1; {scaled_down(command.line)}", is_to_fail)
         for line in command.shown:
             self.assertRegex(output, pattern_for(line))
+        if "./waves" in command.line:
+            self.digests.update(re.findall(r"^digest (\w+)$", output, re.MULTILINE))
+            self.assertEqual(len(self.digests), 1, "a fault or a rehearsal has changed the result")
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
         if "--fault kill" in command.line:
