@@ -21,6 +21,7 @@ mod orphans;
 mod pass;
 mod passes;
 mod reason;
+mod restarts;
 mod server;
 mod sharing;
 mod signals;
@@ -32,7 +33,7 @@ use shoal::progress::ending::{SURVIVOR_STATUS, leave, set_errors_fatal};
 use shoal::progress::report;
 use shoal::{Communicator, link};
 
-pub use crate::duties::restarts;
+pub use crate::restarts::restarts;
 
 /// What a keeper does for the checkpoints that it holds. Each is local, and prints its own errors.
 #[derive(Clone, Copy)]
@@ -66,9 +67,9 @@ pub fn may_enter_early() -> bool {
 
 /// Makes this process the keeper of its own command. It has joined its job already if there is a `world`, which it must not have used.
 pub fn keep(world: Option<Communicator>, hooks: Hooks) -> ! {
-    shoal_os::beginning::note();
-    shoal_os::exit::forget_output();
-    shoal_os::relay::rename(link::KEEPER_NAME);
+    shoal_program::beginning::note();
+    shoal_program::exit::forget_output();
+    shoal_program::relay::rename(link::KEEPER_NAME);
     link::become_keeper();
     let is_late = world.is_some();
     let job = (!is_late).then(|| shoal::init().unwrap_or_else(|error| refuse(&error)));
