@@ -64,7 +64,7 @@ pub fn init(argc: Argc, argv: Argv) -> Result {
 }
 
 pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) -> Result {
-    crate::ft::keeping::enter_keeper_for_restarts();
+    crate::resilient::keeping::enter_keeper_for_restarts();
     if INIT_CALLED.swap(true, Ordering::Relaxed) {
         fail!(ERR_OTHER, "MPI can be initialised only once");
     }
