@@ -24,9 +24,9 @@ Start with these twenty decisions. [The index](index.md) has every other entry, 
 11. [One agent on each node gossips heartbeats](membership.md), after a design in which every rank probed had collapsed at scale.
 12. [A stuck channel goes round its link](detours.md), and reports it only if no path works.
 13. [An agreement outlasts a call that had no quorum](outages.md), so a job rides out an outage.
-14. [`MPI_Finalize` fails for a lost rank or message](finalizing.md), unless the program has recovered.
-15. [The library runs the model's loop](resilient-loop.md), and a restore takes an inventory of the copies.
-16. [A vote gives a new node numbers that nobody has had](joining.md), so no node comes back as its former self.
+14. [After a fault every rank is a fresh process](keeper.md), since no detector could make a survivor look like one.
+15. [Each recovery proves itself](proof-of-recovery.md), or a restart would make forgotten state silently wrong.
+16. [A rank without a lease runs no instruction](gate.md), so one that was left out cannot write beside its replacement.
 
 ## The interface, and how we know
 

@@ -23,7 +23,7 @@
 - [neighbourhoods](neighbourhoods.md): they are exchanges of messages, and not plans.
 - [persistent-collectives](persistent-collectives.md): each runs in a hidden duplicate of its communicator.
 - [kernels](kernels.md): the same bits in any floating-point mode.
-- [resilient-loop](resilient-loop.md): the library calls the model and jumps out of it, and a restore takes an inventory of the copies.
+- [resilient-loop](resilient-loop.md): the first design, which jumped out of the model; a restore takes an inventory of the copies.
 - [commits-and-files](commits-and-files.md): a commit syncs every open file, what that costs, and what a recovery still cannot undo.
 - [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
 - [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
@@ -68,6 +68,11 @@
 - [unflushed-output](unflushed-output.md): a hidden runtime is unbuffered, and an abort waits longer for a starved writer.
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
+- [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
+- [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
+- [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
+- [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
+- [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.

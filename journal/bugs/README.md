@@ -673,3 +673,5 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A write that an outage had refused ended in status 0](write-lost-in-an-outage.md)
 - [Some sums of `real(10)` as `real(16)`, or the reverse, cannot be told from right ones](wrong_format_of_16_bytes_goes_unseen.md)
 - [Locks taken hand over hand hung beside `MPI_Win_lock_all`](yielded_lock_hangs_lock_all.md)
+- [A pause puts off a detour](detour-behind-a-pause.md)
+- [Launches that ran something else than the user meant, with status 0](launches-that-mislead.md)
