@@ -46,5 +46,10 @@ In transposes of 1.5 MiB on 8x32 with slow links, the worst rank had 2,568 and 3
 **Test.** `repeated_sums_reuse_their_pages_and_give_them_back_while_the_program_computes`. The best of its 20 sums had 202 faults before, and has none.
 It then weighs the rank after a sleep, with no call in between.
 
+**That test fails on starved cores.** With eight of its jobs on two cores, 10 of 40 had over 16 faults in their best sum (534e97cc, measured). The weight was always within its limit.
+We guessed that the timer rang between slow sums. It did not: the sums took 1 to 40 ms, and a rank had much the same 27 to 300 faults in each.
+A trace of `malloc` found them in the outbox's copies for resending, and in the pool for unexpected data. Both pools are bounded, and free at once what they cannot hold.
+Presumably a peer that waits for a core acknowledges late, or runs ahead, so that more is held at a time. That costs time and nothing else, and the test is unchanged.
+
 **Tried and not taken:** one fence for each run of uncached copies, in place of one for each block. A bare C loop with blocks of 1,536 bytes
 went from 7 to between 11 and 15 GB/s, but a transpose of 16 MiB on 2x8 showed nothing above the noise of a loaded machine. It was [taken later](transposes.md).
