@@ -5,7 +5,7 @@
  *   lost_write       one write fails, unnoticed
  *   lost_end         nothing, but a write after the last commit fails likewise
  *   reopened_stdout  it crashes, and its stream is `stdout`
- *   pause            it stops until its replacement has reached step 35
+ *   pause            it stops, with its keeper, until its replacement has reached step 35
  *   pause_and_close  the same, and it asks for error codes and closes its stream at the first
  *   revoke_pause_and_close  the same, and that error is from before the pause
  *   pause_and_flush  it stops likewise, and flushes as soon as it wakes
@@ -26,6 +26,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -56,11 +57,12 @@ static void lose_buffer(FILE *file) {
 }
 
 static void fall_asleep(const char *fate, FILE *file) {
+    FILE *note = fopen("sleeper", "w");
+    fprintf(note, "%d %d\n", getpid(), getppid());
+    fclose(note);
+    kill(getppid(), SIGSTOP);
     if (strstr(fate, "revoke"))
         MPIX_Comm_revoke(MPI_COMM_WORLD);
-    FILE *note = fopen("sleeper", "w");
-    fprintf(note, "%d\n", getpid());
-    fclose(note);
     raise(SIGSTOP);
     if (strstr(fate, "flush"))
         require((strstr(fate, "at_exit") ? fputs("stale\n", fopen("series", "a")) : fflush(file)) != EOF);
@@ -70,9 +72,12 @@ static void fall_asleep(const char *fate, FILE *file) {
         fputs("the sleeper commits\n", stderr), MPIX_Checkpoint_commit();
 }
 
+/* The sleeper gets a head start on its keeper, which ends it. */
 static void see_sleeper_out(void) {
-    int sleeper;
-    require(fscanf(fopen("sleeper", "r"), "%d", &sleeper) == 1 && kill(sleeper, SIGCONT) == 0);
+    int sleeper, keeper;
+    require(fscanf(fopen("sleeper", "r"), "%d %d", &sleeper, &keeper) == 2 && kill(sleeper, SIGCONT) == 0);
+    usleep(500000);
+    require(kill(keeper, SIGCONT) == 0);
     char path[64];
     snprintf(path, sizeof path, "/proc/%d/exe", sleeper);
     while (access(path, F_OK) == 0)
@@ -109,7 +114,7 @@ static int model(void *fate) {
             else
                 raise(SIGKILL);
         }
-        if (rank == 0 && step == 35 && strstr(fate, "pause"))
+        if (rank == 0 && step == 35 && strstr(fate, "pause") && mkdir("woken", 0700) == 0)
             see_sleeper_out();
     }
     if (file && strstr(fate, "lost_end"))

@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
 use crate::launch::{self, Departure, Endpoints, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::restarts::Restarts;
 use crate::shape::Shape;
 use crate::units;
 
@@ -62,6 +63,10 @@ pub struct Setup {
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub spares: u32,
 
+    /// Check with no fault that a resilient model protects all its state: start it again from each of its first two commits
+    #[arg(long)]
+    pub rehearse: bool,
+
     /// Inject a fault, such as kill:rank=3@2s; may be repeated
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<Fault>,
@@ -83,6 +88,9 @@ pub struct Setup {
     /// End the job with status 110 after so many seconds, or after a time such as 2h
     #[arg(long, value_name = "TIME", value_parser = timeout)]
     pub timeout: Option<Duration>,
+
+    #[command(flatten)]
+    pub restarts: Restarts,
 
     #[command(flatten)]
     pub joining: Joining,
@@ -131,8 +139,10 @@ impl From<Cluster> for Setup {
             loss_ppm: None,
             packets: None,
             spares: 0,
+            rehearse: false,
             faults: Vec::new(),
             outputs: Outputs::default(),
+            restarts: Restarts::default(),
             joining: Joining::default(),
             binding: Binding::default(),
             prepend_rank: false,
@@ -156,6 +166,11 @@ pub fn run(Options { command, setup }: Options) -> Result<u8> {
     start(setup, Program::sole(command))
 }
 
+/// What `--rehearse` tells the ranks.
+pub fn rehearsal() -> (OsString, OsString) {
+    ("SHOAL_PROOF".into(), "rehearse".into())
+}
+
 /// Tells the user that the job will not be quite as they asked.
 pub fn warn(text: impl Display) {
     // In one write, since several launchers may share the stream. If it fails there is nowhere to say so.
@@ -171,8 +186,10 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         loss_ppm,
         packets,
         spares,
+        rehearse,
         faults,
         outputs,
+        restarts,
         joining,
         binding,
         timeout,
@@ -187,7 +204,10 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let given = programs.iter().flat_map(|program| program.environment.clone());
     let is_for_all = |pair: &_| programs.iter().all(|program| program.environment.contains(pair));
     let mut settings = Settings::from_variables(
-        std::env::vars_os().chain(given.filter(is_for_all)).chain(endpoints.variables()),
+        std::env::vars_os()
+            .chain(given.filter(is_for_all))
+            .chain(endpoints.variables())
+            .chain(restarts.environment()),
     )?;
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
@@ -198,6 +218,8 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         ));
     }
     let mut environment = outputs.environment()?;
+    environment.extend(restarts.environment());
+    environment.extend(rehearse.then(rehearsal));
     let respawns = if joining.respawn { settings.vacancies } else { 0 };
     environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));

@@ -5,8 +5,8 @@ use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use shoal::link;
 use shoal::raw::{Missed, Purpose};
-
 use shoal_os::descriptor::LOST;
 use shoal_os::unwinding::Uncancellable;
 
@@ -15,8 +15,7 @@ use crate::comm;
 use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
-use crate::ft::resilient;
-use crate::rma::young_windows;
+use crate::resilient::{watch, young_windows};
 
 static REPORTED_FAULTS: AtomicU64 = AtomicU64::new(0);
 
@@ -39,10 +38,24 @@ impl Entry {
     pub const PLAIN: Self =
         Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
 
+    /// Whether it begins to communicate. Every step of a model makes one such call.
     #[inline(always)]
-    fn waits_for_others(&self) -> bool {
+    fn communicates(&self) -> bool {
         self.collective
-            || matches!(self.name, "MPI_Recv" | "MPI_Irecv" | "MPI_Sendrecv" | "MPI_Sendrecv_replace")
+            || self.name.starts_with("MPI_Send")
+            || self.name.starts_with("MPI_Isend")
+            || self.name.starts_with("MPI_Recv")
+            || self.name.starts_with("MPI_Irecv")
+            || matches!(self.name, "MPI_Start" | "MPI_Startall" | "MPI_Win_fence")
+    }
+
+    /// Whether its result can depend on which rank is first.
+    #[inline(always)]
+    fn races(&self) -> bool {
+        matches!(self.name, "MPI_Waitany" | "MPI_Waitsome" | "MPI_Iprobe" | "MPI_Improbe")
+            || matches!(self.name, "MPI_Test" | "MPI_Testany" | "MPI_Testsome" | "MPI_Testall")
+            || self.name.starts_with("MPI_Win_create")
+            || self.name.starts_with("MPI_Win_allocate")
     }
 
     /// Whether it may show how far another rank has got, other than as a receive or a blocking collective of its whole communicator.
@@ -113,10 +126,13 @@ fn admit(entry: &Entry, owner: Owner) -> Result {
     } else if entry.as_missed().is_some() {
         young_windows::note_collective(owner);
     }
-    match owner {
-        Owner::Comm(comm) if entry.waits_for_others() => resilient::check_can_leave(comm),
-        _ => Ok(()),
+    if entry.races() {
+        shoal_checkpoint::note_race();
     }
+    if entry.communicates() && shoal_checkpoint::is_watching() {
+        watch::before_call()?;
+    }
+    Ok(())
 }
 
 /// Runs `work`, during which another thread may free its communicator. That one's handler still hears of an error.
@@ -186,10 +202,11 @@ fn raise(
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
-    if let Some(landing) = resilient::give_up_pass(&error, listener.is_unasked()) {
-        drop((error, listener, uncancellable));
-        // SAFETY: the landing is this thread's, and the call's work has returned, so it holds no lock.
-        unsafe { landing.jump() };
+    if let Some(failure) = error.failure() {
+        link::doom(failure);
+        if listener.is_unasked() {
+            link::stop_if_doomed();
+        }
     }
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);
@@ -241,7 +258,7 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn end_on_panic() {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        shoal_os::exit::abandon_heap();
+        shoal_program::exit::abandon_heap();
         if panic.payload().downcast_ref::<String>().is_some_and(|text| text == LOST) {
             init::report(&format!("{LOST}, so this rank ends; close only those that the program has opened"));
         } else {

@@ -123,7 +123,7 @@ pub fn is_program_thread() -> bool {
 }
 
 /// From now on the calling thread counts as the program's.
-pub(crate) fn disown_this_thread() {
+pub fn disown_this_thread() {
     IS_PROGRAM_THREAD.set(true);
     let id = rustix::thread::gettid().as_raw_nonzero().get();
     if let Some(place) = THREAD_IDS.iter().find(|place| place.load(Relaxed) == id) {
@@ -131,7 +131,8 @@ pub(crate) fn disown_this_thread() {
     }
 }
 
-pub(crate) fn library_threads() -> Vec<i32> {
+/// The ids of the library's own threads.
+pub fn library_threads() -> Vec<i32> {
     THREAD_IDS.iter().map(|place| place.load(Relaxed)).filter(|&id| id != 0).collect()
 }
 
@@ -150,7 +151,8 @@ pub fn program_threads() -> io::Result<usize> {
     Ok(fs::read_dir("/proc/self/task")?.count().saturating_sub(own))
 }
 
-pub(crate) fn is_library_thread(id: i32) -> bool {
+/// Whether the thread with this id is the library's own.
+pub fn is_library_thread(id: i32) -> bool {
     THREAD_IDS.iter().any(|place| place.load(Relaxed) == id)
 }
 
@@ -200,7 +202,8 @@ pub fn extend_writer_timeout() {
     IS_WRITER_TIMEOUT_EXTENDED.store(true, Relaxed);
 }
 
-pub(crate) fn writer_timeout(usual: Duration) -> Duration {
+/// How long a thread may take to finish its output: `usual`, unless that has been [extended](extend_writer_timeout).
+pub fn writer_timeout(usual: Duration) -> Duration {
     if IS_WRITER_TIMEOUT_EXTENDED.load(Relaxed) { EXTENDED_WRITER_TIMEOUT } else { usual }
 }
 
@@ -218,4 +221,23 @@ pub fn lineage() -> impl Iterator<Item = String> {
         let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
         status.lines().find_map(|line| Some(line.strip_prefix("PPid:")?.trim().to_owned()))
     })
+}
+
+/// The children of all threads of a process, which is named as in `/proc`. Not every kernel lists them.
+pub fn children(process: &str) -> Vec<rustix::process::Pid> {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let lists: String =
+        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(|pid| rustix::process::Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
+/// When a process began, which is named as in `/proc`.
+pub fn start_time(process: &str) -> Option<std::time::SystemTime> {
+    /// Counted from the state, which follows the name.
+    const FIELD: usize = 19;
+    let facts = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    let ticks: u64 = facts.rsplit_once(") ")?.1.split(' ').nth(FIELD)?.parse().ok()?;
+    let after_boot = Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32;
+    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
+    Some(std::time::SystemTime::now() - uptime.saturating_sub(after_boot))
 }

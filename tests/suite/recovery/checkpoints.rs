@@ -69,7 +69,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn assert_resumes(&self, model: &str, step: &str) {
+    pub fn assert_resumes(&self, model: &str, step: &str) {
         let run = self.run("SHOAL_RESUME=on", model);
         assert_finished(&run);
         assert_eq!(run.value("from"), step, "{run}");
@@ -142,7 +142,8 @@ fn a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint() {
     let run = site.run("VICTIMS=2 OTHER_DISK=1 STOP=6", "plain");
     assert_failed(&run, "has the files of only 3 of 4 ranks");
     assert!(run.stdout.contains("failed 6"), "{run}");
-    site.assert_resumes("plain", "4");
+    // As the job ends, that node's partner writes its image.
+    site.assert_resumes("plain", "6");
 }
 
 #[test]
@@ -150,8 +151,8 @@ fn a_rank_0_with_another_disk_leaves_no_failed_checkpoint_on_the_shared_one() {
     let site = Site::new();
     let run = site.run("VICTIMS=1 OTHER_DISK=1 STOP=6", "plain");
     assert!(run.stdout.contains("failed 6"), "{run}");
-    site.shell("! ls -d saved/*/3-*");
-    site.assert_resumes("plain", "4");
+    site.shell("for each in saved/*/3-*; do [ -e $each/confirmed ] || exit; done");
+    site.assert_resumes("plain", "6");
 }
 
 #[test]
@@ -444,13 +445,17 @@ fn job_of_last_words(wrapper: &str) -> String {
 fn a_job_that_fails_after_finalizing_can_be_resumed() {
     let job = job_of_last_words("");
     let filtered = job_of_last_words("sh -c '$0 | sort'") + " > /dev/full";
-    for failing in
-        [format!("ENDING=fail {job}"), format!("ENDING=crash {job}"), format!("{job} > /dev/full"), filtered]
-    {
-        let site = Site::new();
+    // No process of the job outlives a filter, so that job's run is finished.
+    for (failing, resume) in [
+        (format!("ENDING=fail {job}"), "on"),
+        (format!("ENDING=crash {job}"), "on"),
+        (format!("{job} > /dev/full"), "on"),
+        (filtered, "finished"),
+    ] {
+        let (site, resume) = (Site::new(), format!("SHOAL_RESUME={resume}"));
         // The second has no checkpoint but the first's.
-        site.shell(&format!("! {failing} && ! SHOAL_RESUME=finished {failing}"));
-        site.shell(&format!("SHOAL_RESUME=finished {job} 2> errors && [ $(grep -cx resumed errors) = 2 ]"));
+        site.shell(&format!("! {failing} && ! {resume} {failing}"));
+        site.shell(&format!("{resume} {job} 2> errors && [ $(grep -cx resumed errors) = 2 ]"));
         site.shell(&has_only_a_finished_checkpoint("sa ved"));
     }
 }
@@ -481,7 +486,7 @@ fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
     );
     let by_timeout = format!("! {shoal} run -n 2 --timeout 15s -- sh -c 'trap : TERM; LAUNCHER=$$ $0; true'");
     let to_tasks = format!(
-        "{} salloc --quiet -n 2 {shoal} srun sh -c 'kill $PPID; LAUNCHER=$$ exec $0'",
+        "{} salloc --quiet -n 2 {shoal} srun sh -c 'kill $PPID; LAUNCHER=self exec $0'",
         cluster.display()
     );
     for launch in [by_timeout, to_tasks] {
@@ -492,11 +497,9 @@ fn a_request_to_end_keeps_the_checkpoint_however_it_comes() {
 #[test]
 fn a_users_file_makes_no_failed_job_lose_its_checkpoint() {
     let (site, job) = (Site::new(), job_of_last_words(""));
-    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/* && touch note"));
-    site.shell(&format!("! SHOAL_RESUME=finished ENDING=fail {job}"));
-    site.shell(&format!(
-        "SHOAL_RESUME=finished {job} 2> errors && grep -x resumed errors && {job} && ls */*/note"
-    ));
+    site.shell(&format!("! ENDING=fail {job} && cd 'sa ved'/run-* && touch note"));
+    site.shell(&format!("! SHOAL_RESUME=on ENDING=fail {job}"));
+    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors && grep -x resumed errors && {job} && ls */*/note"));
 }
 
 #[test]

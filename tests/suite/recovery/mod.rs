@@ -6,12 +6,18 @@ pub mod long {
     mod checkpoints;
     mod gate;
     mod joining;
+    mod keepers;
     mod mishaps;
     mod moved_arrays;
+    mod proof;
     mod resilient_loop;
+    mod restarts;
     mod rollback;
     mod saving;
+    mod set_up;
     mod spare_identity;
     pub mod spares;
     mod streams;
 }
+
+mod mitgcm_hook;

@@ -8,14 +8,16 @@ use std::time::Duration;
 use shoal::diagnose::{CallSite, claim_last_line};
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::raw::Complaint;
-use shoal_os::exit::disguise::{self, SignalAction};
-use shoal_os::exit::{self, Outcome};
+use shoal_program::exit;
+use shoal_program::exit::disguise::SignalAction;
+use shoal_program::exit::{Outcome, disguise};
 
 use crate::abi::*;
 use crate::comm;
 use crate::env::init;
 use crate::error::{Cause, Error};
 use crate::limits::{ENDING_TIMEOUT, LINE_TIMEOUT, REPORT_TIMEOUT};
+use crate::resilient::keeping;
 
 #[global_allocator]
 static HEAP: exit::Heap = exit::Heap;
@@ -27,21 +29,31 @@ static HEAP: exit::Heap = exit::Heap;
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         // A program that calls none of the recovery functions has no use for one.
-        exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
+        let wants_keeper = keeping::wants_keeper();
+        exit::raise_shield(
+            "libmpi",
+            if wants_keeper { &keeping::STARTS } else { &["MPIX_Comm_", "MPIX_Run_resilient"] },
+        );
         shoal::init::outlet::note_given_streams();
+        if wants_keeper {
+            crate::guard::end_on_panic();
+            shoal_checkpoint::enter_keeper();
+        }
         // A serial tool that was only built with `mpicc` is no rank, even if it asks `MPI_Initialized`.
-        if exit::may_call("libmpi", &["MPI_Init\0", "MPI_Init_", "MPI_Session_init"]) {
+        if exit::may_call("libmpi", &keeping::STARTS) {
             shoal::init::rank_monitor::watch_from_loading();
             shoal::init::input::watch_from_loading();
         }
         exit::buffer_stdout_by_lines();
-        shoal_os::unbuffering::unbuffer_hidden_fortran();
+        shoal_program::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();
         ending::name_lines_by(|verb| {
             if let Some(rank) = claim_last_line() {
                 report_line(rank, verb);
             }
         });
+        // If this fails, `MPI_Init` tries again, and says why.
+        let _ = shoal::progress::gate::follow_keepers_lease();
     }
     on_load
 };
@@ -57,6 +69,7 @@ pub fn status_for(error: &Error) -> c_int {
 
 /// Ends every process of the job with one report, unless the job has left this one out.
 pub fn end(error: &Error, status: c_int) -> ! {
+    shoal::link::stop_if_doomed();
     exit::abandon_heap();
     exit::abandon_own_output();
     let (Ok(job), Ok(world)) = (init::get(), comm::get(COMM_WORLD)) else {
@@ -149,7 +162,7 @@ unsafe extern "C" fn __sysv_signal(number: i32, handler: usize) -> usize {
 /// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.
 #[unsafe(no_mangle)]
 extern "C" fn exit(status: std::ffi::c_int) -> ! {
-    shoal_os::exit::exit(status)
+    shoal_program::exit::exit(status)
 }
 
 /// Stands in for the C library's, so that the launcher learns how a process that has finalized ends.

@@ -3,7 +3,6 @@
 pub(crate) mod completion;
 pub(crate) mod generalized;
 pub(crate) mod persistent;
-mod rollback;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -17,7 +16,6 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
-pub use self::rollback::{end_all_but, end_shared, free_all_but, is_any_active, is_any_shared};
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
@@ -26,6 +24,7 @@ use crate::guard;
 use crate::handle::{Table, UNTABLED};
 use crate::io::access::FileRequest;
 use crate::p2p::status::StatusOut;
+use crate::resilient::watch;
 
 /// How a call carries out its action. An implementation takes this last, and so serves every form of its
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
@@ -80,7 +79,7 @@ impl Mode for &Cell<Request> {
         }
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         let vacancy = REQUESTS.reserve()?;
-        let raw = comm.start(action);
+        let raw = watch::start(comm, action);
         if let Continuation::Create(child) = continuation {
             comm::begin_creating(child, raw);
         }
@@ -145,7 +144,7 @@ impl Continuation {
         report.store(status);
         match (self, outcome) {
             (_, Outcome::Received(envelope)) => {
-                crate::rma::rollback::note_message(comm, envelope.source);
+                crate::resilient::restores::note_message(comm, envelope.source);
                 Ok(())
             }
             (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
@@ -180,6 +179,18 @@ pub enum Kind {
 }
 
 pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
+
+pub fn is_any_active() -> bool {
+    !active().is_empty()
+}
+
+/// What the engine knows the active requests by. It has nothing for those of files, windows and the program's own.
+pub fn active() -> Vec<Option<raw::Request>> {
+    let of = |pending: &Pending| {
+        pending.raw.map(|raw| matches!(pending.kind, Kind::Once | Kind::Persistent(_)).then_some(raw))
+    };
+    REQUESTS.handles().into_iter().filter_map(|handle| REQUESTS.inspect(handle, of).ok()?).collect()
+}
 
 /// The one handle of all requests that were done as soon as they started, as most short sends are.
 pub const DONE: Request = Request(UNTABLED);

@@ -1,9 +1,7 @@
 //! Making, querying and freeing windows.
 
 pub(crate) mod epoch;
-pub(crate) mod rollback;
 pub(crate) mod transfer;
-pub(crate) mod young_windows;
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -25,6 +23,7 @@ use crate::env::info;
 use crate::error::errhandler::{Handled, Handler, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
+use crate::resilient::restores;
 use crate::{attribute, comm, env, guard};
 
 const APART_HINT: &str = "alloc_shared_noncontig";
@@ -213,7 +212,7 @@ fn make(
         errhandler: Slot::new(Handler::FATAL),
         old_faults: guard::reported_faults().into(),
     };
-    rollback::note_new(&window);
+    restores::note_new(&window);
     handle.set(WINDOWS.insert(window)?);
     Ok(())
 }

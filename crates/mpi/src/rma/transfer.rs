@@ -6,15 +6,17 @@ use std::cell::Cell;
 use std::ffi::c_int;
 
 use shoal::Rank;
-use shoal::raw::{self, window::Place};
+use shoal::raw::window::Place;
+use shoal::raw::{self};
 use shoal_os::{Element, Region, Rule, Update};
 
 use crate::abi::*;
 use crate::datatype::{self, Type};
 use crate::error::{Result, fail};
 use crate::request::{self, Blocking, Continuation, Kind};
-use crate::rma::{self, Window, rollback};
-use crate::{comm, op};
+use crate::resilient::restores;
+use crate::rma::Window;
+use crate::{comm, op, rma};
 
 /// Whether a call makes a request.
 pub trait Mode {
@@ -66,7 +68,7 @@ impl Target {
         let (datatype, target) = (datatype::basic(self.datatype)?, usize::try_from(self.rank).ok()?);
         let window = rma::get(self.window)
             .ok()
-            .filter(|window| window.admits_neighbour(target) && !rollback::is_watching())?;
+            .filter(|window| window.admits_neighbour(target) && !restores::is_watching())?;
         let bytes = usize::try_from(self.count).ok()?.checked_mul(datatype.size_bytes)?;
         let (part, offset) = window.raw.locate(target, self.displacement, bytes)?;
         Some((datatype, part, offset))
@@ -84,8 +86,8 @@ impl Target {
                 fail!(ERR_DISP, "the displacement is {}", self.displacement);
             }
             window.admit(target)?;
-            if rollback::is_watching() {
-                rollback::note_access(window, target);
+            if restores::is_watching() {
+                restores::note_access(window, target);
             }
             act(window, Place { target, displacement: self.displacement, typemap: datatype.typemap }, bytes)
         })

@@ -70,6 +70,8 @@ pub struct Runtime {
     pub(crate) profiler: OnceLock<Profiler>,
     /// Names the job in public. The secret cannot be worked out from it.
     pub(crate) job_id: u64,
+    /// Only the job's processes know it.
+    pub(crate) sealing_key: [u8; 16],
 }
 
 impl Runtime {
@@ -93,6 +95,7 @@ impl Runtime {
         } = joined;
         let node = directory.node_of(me);
         let job_id = u64::from_le_bytes(*secret.mac("job id", &[]).first_chunk().expect("a MAC has 8 bytes"));
+        let sealing_key = secret.mac("sealing", &[]);
         let setup = AgentSetup {
             directory: directory.clone(),
             node,
@@ -138,6 +141,7 @@ impl Runtime {
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
             job_id,
+            sealing_key,
         };
         runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
         Ok(runtime)
@@ -222,7 +226,14 @@ impl Runtime {
 
     /// Whether the caller is a signal handler that has interrupted a use of the engine, and so would wait for itself.
     pub(crate) fn is_interrupted(&self) -> bool {
-        self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_os::exit::is_in_signal_handler()
+        self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_program::exit::is_in_signal_handler()
+    }
+
+    /// Has `notice` called, under the lock, whenever the engine may have news. It replaces the one before.
+    pub(crate) fn on_tick(&self, notice: state::Notice) {
+        let mut state = self.lock.enter();
+        state.on_tick = Some(notice);
+        State::leave(state);
     }
 
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
@@ -231,7 +242,7 @@ impl Runtime {
     }
 
     /// The communicator that this process works in. A spare sleeps here until it is recruited, or dismissed.
-    /// The outer `None` says that a signal has [cut that short](shoal_os::exit::with_appeals).
+    /// The outer `None` says that a signal has [cut that short](shoal_program::exit::with_appeals).
     pub fn wait_for_world(&self) -> Option<Option<CommId>> {
         let mut state = self.lock.enter();
         if let Some(world) = state.engine.world() {
@@ -242,7 +253,7 @@ impl Runtime {
         recorder.wait(&mut ticket);
         self.progress_until(state, |state| {
             let world = state.engine.world();
-            let is_called_away = world.is_some() || shoal_os::exit::has_appeal();
+            let is_called_away = world.is_some() || shoal_program::exit::has_appeal();
             if is_called_away {
                 state.engine.fabric().recorder().leave(ticket);
             }
@@ -255,7 +266,8 @@ impl Runtime {
     /// good order.
     pub fn stop(&self) {
         self.stop_following_own_lease();
-        self.profiler.get().inspect(|profiler| profiler.publish(self));
+        // The report is the model's.
+        self.profiler.get().filter(|_| !crate::link::is_keeper()).inspect(|profiler| profiler.publish(self));
         self.stop_service();
         let mut state = self.lock.enter();
         state.await_receipt();
@@ -335,7 +347,7 @@ impl Runtime {
         if let Some(question) = state.sleepers_question.take() {
             // This takes the loader's lock, whose holder may want the engine's.
             State::leave(state);
-            let site = shoal_os::exit::call_site().map(Into::into);
+            let site = shoal_program::exit::call_site().map(Into::into);
             state = self.lock.enter();
             let State { engine, queues, .. } = &mut *state;
             crate::diagnose::status::answer_from_call(engine, queues, &question, site);

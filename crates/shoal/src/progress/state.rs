@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use rustix::time::Timespec;
 use shoal_engine::AsyncEvent;
-use shoal_os::{BiasedGuard, exit};
+use shoal_os::BiasedGuard;
+use shoal_program::exit;
 use shoal_wire::{Process, Sources};
 
 use super::alarm::Alarm;
@@ -25,6 +26,8 @@ use super::{RealEngine, warnings};
 use crate::control::ControlQueues;
 use crate::diagnose::status::{ControlMessage, answer_questions};
 use crate::shm::Futex;
+
+pub(crate) type Notice = Box<dyn Fn(&RealEngine) + Send>;
 
 pub struct State {
     pub engine: RealEngine,
@@ -49,6 +52,8 @@ pub struct State {
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
     pub next_doubtful_wait: Timespec,
+    /// See [`Runtime::on_tick`](super::Runtime::on_tick).
+    pub(super) on_tick: Option<Notice>,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
@@ -80,6 +85,7 @@ impl State {
             copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
+            on_tick: None,
             is_dozing: true,
             passes: 0,
             short_calls: ShortCalls::default(),
@@ -329,6 +335,9 @@ impl State {
             != self.told_recoveries
         {
             ending::report_losses(&self.engine);
+        }
+        if let Some(notice) = &self.on_tick {
+            notice(&self.engine);
         }
         if self.engine.take_news() || self.is_dismissed {
             self.wake_parked();

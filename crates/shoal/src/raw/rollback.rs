@@ -21,29 +21,10 @@ pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
 }
 
 impl Job {
-    /// Whether the job has had spares, or may get some.
-    pub fn expects_spares(&self) -> bool {
-        self.runtime.with(|engine| {
-            engine.config().spares > 0 || engine.world().is_some_and(|world| engine.vacancies(world) > 0)
-        })
-    }
-
-    /// Revokes every communicator that this process shares with another.
-    pub fn revoke_all(&self) {
-        self.runtime.with(|engine| engine.revoke_all());
-    }
-
     /// Like [`detach`](Self::detach), but nothing hears of the request's error.
     pub fn discard(&self, request: Request) {
         if let Some(request) = request.0 {
             self.runtime.with(|engine| engine.detach(request));
-        }
-    }
-
-    /// If `request` is a partitioned send that has yet to leave, has it fail instead.
-    pub fn abandon_partitioned_send(&self, request: Request) {
-        if let Some(request) = request.0 {
-            self.runtime.with(|engine| engine.abandon_partitioned_send(request));
         }
     }
 
@@ -75,15 +56,6 @@ impl Comm {
     /// The same on all its members, and on no other communicator.
     pub fn number(&self) -> u64 {
         self.comm.to_bits()
-    }
-
-    pub(crate) fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
-        let runtime = std::sync::Arc::downgrade(&self.runtime);
-        *crate::error::reaction() = Some(Box::new(move |failure| {
-            if let Some(runtime) = runtime.upgrade().filter(|_| is_fault(failure)) {
-                runtime.with(|engine| engine.revoke_all());
-            }
-        }));
     }
 
     pub(crate) fn has_timeouts(&self) -> bool {
