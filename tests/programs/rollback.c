@@ -6,6 +6,7 @@
  */
 #include "victims.h"
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <signal.h>
 #include <sys/mman.h>
@@ -617,6 +618,7 @@ int main(int argc, char **argv) {
         setenv("SLURM_TOPOLOGY_ADDR", address, true);
         setenv("SLURMD_NODENAME", address + strlen("top.a."), true);
     }
+    CHECK(!getenv("LIBRARY") || dlopen(getenv("LIBRARY"), RTLD_NOW), "%s", dlerror());
     forcing = fopen("forcing", "r");
     if (model->run == early_request) {
         MPI_Send_init(&step, 1, MPI_LONG, (rank + 1) % size, 0, WORLD, &ring[0]);

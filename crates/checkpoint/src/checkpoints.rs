@@ -8,6 +8,7 @@ use shoal::{Backlog, Communicator, InPlace, Operation, link};
 use shoal_os::Region;
 
 use crate::arrays::{Array, Arrays};
+use crate::code::Code;
 use crate::disk::run_name;
 use crate::error::{Result, fail};
 use crate::image::Label;
@@ -38,6 +39,7 @@ pub struct Checkpoints<'job> {
     pub(crate) memory: Memory<'job>,
     pub(crate) saver: Option<Saver>,
     pub(crate) arrays: Arrays,
+    pub(crate) code: Code,
     /// How many messages this rank has sent for the loop's own start.
     own_messages: i64,
     rack: Option<String>,
@@ -59,6 +61,7 @@ impl<'job> Checkpoints<'job> {
             memory: Memory::open()?,
             saver: Saver::new(&settings, run)?,
             arrays: Arrays::default(),
+            code: Code::open()?,
             own_messages: 0,
             rack: settings.rack_or_switches(),
             lost_output: None,
@@ -88,6 +91,7 @@ impl<'job> Checkpoints<'job> {
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         link::stop_if_doomed();
         self.check_names(regions)?;
+        self.code.check_libraries_once_more()?;
         link::end_setup(self.latest.number > 0);
         let files = self.sync_output()?;
         self.comm.flush_all_windows()?;
@@ -239,6 +243,8 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         let sent = self.comm.backlog().sent;
         let confirmed = self.meet()?;
+        self.code.meet(&self.comm)?;
+        self.code.check_libraries()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= confirmed);
         let of_confirmed = self.memory.images().iter().find(|image| image.number() == confirmed);
         let lost_pass = of_confirmed.map_or(0, |image| image.header.label.pass);

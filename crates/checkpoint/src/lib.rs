@@ -29,6 +29,7 @@
 
 mod arrays;
 mod checkpoints;
+mod code;
 mod disk;
 mod error;
 mod files;

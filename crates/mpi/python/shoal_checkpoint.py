@@ -3,7 +3,10 @@
 import contextlib
 import ctypes
 import dis
+import inspect
+import os
 import sys
+import sysconfig
 import traceback
 from array import ArrayType
 from collections.abc import Callable, Iterator
@@ -12,7 +15,7 @@ from typing import Any, TypeVar
 
 from mpi4py import MPI
 
-__all__ = ["commit", "protect", "run_resilient", "sync", "wait"]
+__all__ = ["commit", "depend_on", "protect", "run_resilient", "sync", "wait"]
 
 T = TypeVar("T")
 
@@ -25,6 +28,9 @@ _types: dict[str, Any] = {}
 _orders: dict[str, bool] = {}
 # The address and the size of each array that a variable of its name held when it was protected.
 _variables: dict[str, tuple[int, int]] = {}
+# The modules that have been looked at, and the folders of those that are not the program's own.
+_modules: set[str] = set()
+_INSTALLED = tuple(os.path.join(sysconfig.get_path(name), "") for name in ("stdlib", "purelib", "platlib"))
 _FAULTS = (MPI.ERR_PROC_FAILED, MPI.ERR_REVOKED)
 
 
@@ -46,7 +52,9 @@ def run_resilient(model: Callable[[], T]) -> T:
 
     def run_pass(_context: int | None) -> int:
         try:
+            _depend_on_new_modules()
             results.append(model())
+            _depend_on_new_modules()
         except BaseException as error:
             if not (isinstance(error, MPI.Exception) and error.error_class in _FAULTS):
                 traceback.print_exc()
@@ -58,6 +66,21 @@ def run_resilient(model: Callable[[], T]) -> T:
     _check(_library.MPIX_Run_resilient(ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass), None))
     _owners.clear()
     return results[0]
+
+
+def depend_on(file: str | os.PathLike[str]) -> None:
+    """Ends the job if the file is not as it was when an earlier pass named it. The program's own modules are named by themselves."""
+    _check(_library.MPIX_Checkpoint_depend_on(os.fsencode(file)))
+
+
+def _depend_on_new_modules() -> None:
+    """To read all installed modules too would double the time of each start."""
+    for name in sys.modules.keys() - _modules:
+        _modules.add(name)
+        # Some modules import others as soon as they are asked for an attribute.
+        file = inspect.getattr_static(sys.modules.get(name), "__file__", None)
+        if isinstance(file, str) and file.endswith(".py") and not file.startswith(_INSTALLED) and os.path.isfile(file):
+            depend_on(file)
 
 
 def _check_layout(name: str, array: Any) -> None:
@@ -169,6 +192,7 @@ def commit(**arrays: Any) -> None:
             raise ValueError(f"the program has dropped the array {name}; {remedy}")
         if name in _variables and _is_replaced(name, scopes):
             raise ValueError(f"the variable {name} no longer holds the array that was protected; {remedy}")
+    _depend_on_new_modules()
     _check(_library.MPIX_Checkpoint_commit())
 
 

@@ -3,7 +3,7 @@
 //! Those of the system are not, since machines of one job differ in them. Nor are preloaded tools, or Shoal's own.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, ptr, slice};
 
 use crate::exit::objects::{self, Listing, Object};
@@ -15,6 +15,13 @@ const OTHERS: [&str; 3] = ["linux-vdso", "libmpi_abi.", "libmpi_fortran"];
 
 /// A hash of each that is loaded, in ascending order. They are read from memory, since a file may have been replaced.
 pub fn hashes() -> Vec<u64> {
+    let mut hashes = Vec::from_iter(files_and_hashes().into_iter().map(|(_, hash)| hash));
+    hashes.sort_unstable();
+    hashes
+}
+
+/// The same in any order, each with its file if that can be told.
+pub fn files_and_hashes() -> Vec<(Option<PathBuf>, u64)> {
     let (preloaded, mut hashes) = (env::var("LD_PRELOAD").unwrap_or_default(), Vec::new());
     let is_foreign = |file: &Path| {
         SYSTEM_FOLDERS.iter().any(|folder| file.starts_with(folder))
@@ -26,10 +33,9 @@ pub fn hashes() -> Vec<u64> {
             && !OTHERS.iter().any(|name| object.is_named(name))
             && !object.file().as_deref().is_some_and(is_foreign)
         {
-            hashes.push(hash(object));
+            hashes.push((object.file(), hash(object)));
         }
     });
-    hashes.sort_unstable();
     hashes
 }
 

@@ -270,6 +270,38 @@ fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
 }
 
 #[test]
+fn a_recovery_refuses_a_python_module_that_has_been_edited() {
+    let python = Program::at(built("python/bin/python", "make mpi4py"));
+    let path = format!("PYTHONPATH={}", built("prefix/lib/python", "make").display());
+    for moment in ["early", "late"] {
+        let run = |edit| {
+            let (site, script) = (Site::new(), repository().join("tests/programs/edited.py"));
+            site.shell("echo RATE = 1 > physics.py");
+            let job = site.job(&path, &python, &format!("-B {} {moment}", script.display()));
+            job.env("EDIT", edit).layout("2x1").options("--spares 1").run()
+        };
+        assert_failed(&run("echo RATE = 2 > physics.py"), "physics.py has changed since the job began");
+        let touched = run("touch physics.py");
+        assert!(
+            touched.stdout == "total 5\ntotal 5\n" && touched.stderr.contains("going on from"),
+            "{touched}"
+        );
+    }
+}
+
+#[test]
+fn a_recovery_refuses_a_library_that_has_been_built_again() {
+    let site = Site::new();
+    let build =
+        |rate| format!("echo 'int rate = {rate};' | cc -shared -xc - -o new.so && mv new.so physics.so");
+    site.shell(&build(1));
+    let job = site.job("VICTIMS=2 LIBRARY=./physics.so", &Program::test("rollback"), "plain").layout("4x1");
+    let run = job.env("IN_BETWEEN", &build(2)).options("--spares 1").run();
+    assert_failed(&run, "physics.so has changed since the job began");
+    site.assert_resumes("plain", "4");
+}
+
+#[test]
 fn python_recovers_under_any_error_handler() {
     let (python, script) = (
         Program::at(built("python/bin/python", "make mpi4py")),

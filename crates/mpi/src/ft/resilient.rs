@@ -2,6 +2,9 @@
 //!
 //! The program's function is called once. A call that meets a fault tells the keeper, which starts the program again.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -123,6 +126,15 @@ fn check_at_rest() -> Result {
         );
     }
     io::check_written()
+}
+
+pub fn checkpoint_depend_on(filename: Text) -> Result {
+    let file = PathBuf::from(OsString::from_vec(filename.bytes()?));
+    in_pass(|checkpoints, _| {
+        checkpoints
+            .depend_on(&file)
+            .map_err(|error| Error::from(error).made_fatal("the other ranks would go on"))
+    })
 }
 
 pub fn checkpoint_wait() -> Result {
