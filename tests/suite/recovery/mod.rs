@@ -6,6 +6,7 @@ pub mod long {
     mod checkpoints;
     mod gate;
     mod joining;
+    mod keepers;
     mod mishaps;
     mod moved_arrays;
     mod resilient_loop;
