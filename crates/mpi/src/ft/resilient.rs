@@ -56,9 +56,9 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
     let world = Communicator::world_of(init::get()?);
     shoal_checkpoint::enter_loop(&world).map_err(|error| Error::new(ERR_OTHER, error))?;
-    let mut code = SUCCESS;
-    // SAFETY: the program gave this function for this argument.
     let outcome = run_pass(&world, || {
+        let mut code = SUCCESS;
+        // SAFETY: the program gave this function for this argument.
         contain::<Pass>(&mut || code = unsafe { function(context) });
         code
     });
