@@ -9,6 +9,7 @@ pub mod long {
     mod keepers;
     mod mishaps;
     mod moved_arrays;
+    mod proof;
     mod resilient_loop;
     mod rollback;
     mod saving;
