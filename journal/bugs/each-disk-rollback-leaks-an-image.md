@@ -8,6 +8,6 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Fix.** It is read into one of those.
 
-**Test.** `a_file_is_read_into_the_memory_that_is_given` in [disk.rs](../../crates/checkpoint/src/disk.rs).
+**Test.** In [memory.rs](../../crates/checkpoint/src/memory.rs).
 
 **Cost.** None known.

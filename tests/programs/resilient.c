@@ -10,8 +10,9 @@
 enum { STEPS = 50, COMMIT_EVERY = 10, HALO_BYTES = 300000, MOST_BYTES = 1 << 20 };
 
 /* They are set before the loop. */
-static int step;
+static int step, count;
 static char field[MOST_BYTES];
+static MPI_Win early_window;
 
 static long setting(const char *name, long otherwise) {
     return getenv(name) ? strtol(getenv(name), NULL, 0) : otherwise;
@@ -75,6 +76,13 @@ static int model(void *context) {
     else
         MPIX_Checkpoint_protect(has_twist("same_name") ? "step" : "field", field,
                                 field_bytes() / (has_twist("shrinks") ? 2 : 1), MPI_BYTE);
+    if (has_twist("early_window")) {
+        MPI_Barrier(WORLD);
+        if (rank == 2)
+            MPIX_Checkpoint_protect("count", &count, 1, MPI_INT);
+        if (rank == 0)
+            MPI_Put(&size, 1, MPI_INT, 2, 0, 1, MPI_INT, early_window);
+    }
     if (rank == 0)
         printf("from %d\n", step);
     if (has_twist("pending"))
@@ -125,6 +133,8 @@ static void loop(void) {
         MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     if (has_twist("early"))
         MPI_Barrier(WORLD);
+    if (has_twist("early_window"))
+        MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &early_window), MPI_Win_lock_all(0, early_window);
     fill(field, field_bytes(), mix(rank, 0));
     CHECK(MPIX_Run_resilient(model, &step) == MPI_SUCCESS, "the loop failed");
     CHECK(step == STEPS && is_filled(field, field_bytes(), mix(rank, STEPS)), "at the end");

@@ -101,7 +101,7 @@ impl<'job> Checkpoints<'job> {
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
-        self.prove(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
+        self.hear_proof(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
         let label = Label { number: self.latest.number + 1, ..self.latest };
         if let Some(saver) = &mut self.saver {
             saver.plan(&self.comm, label)?;
@@ -154,17 +154,12 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Prints the `notice` of the first rank that has one. All ranks call it.
-    pub fn announce_first(&self, notice: Option<String>) -> Result {
+    fn announce_first(&self, notice: Option<String>) -> Result {
         let is_first = first_rank(&self.comm, notice.is_some())? == Some(self.comm.rank());
         if let Some(notice) = notice.filter(|_| is_first) {
             announce(format_args!("{notice}"));
         }
         Ok(())
-    }
-
-    /// The number of the checkpoint that was last committed or restored, or else 0.
-    pub fn latest_number(&self) -> u64 {
-        self.latest.number
     }
 
     /// The name of the folder in which this job writes its checkpoints.
@@ -241,7 +236,7 @@ impl<'job> Checkpoints<'job> {
         self.check_all_restored()?;
         self.sync_output()?;
         self.confirm(Occasion::End)?;
-        self.prove(Proof::meet_at_end)?;
+        self.hear_proof(Proof::meet_at_end)?;
         let image = self.memory.image(self.latest.number, self.comm.rank());
         self.saver.as_mut().map_or(Ok(()), |saver| saver.end_pass(&self.comm, self.latest, image))
     }

@@ -46,10 +46,20 @@ pub struct Ledger {
     pub pending: Option<Label>,
     /// A recovery has begun to abandon the checkpoints with higher numbers, so none of them may be chosen.
     pub ceiling: Option<u64>,
+    pub doubt: Option<Doubt>,
     /// A commit was due, and a busy disk or a fault has kept it from being written.
     pub is_owed: bool,
     /// The last write that has ended failed.
     pub has_failed: bool,
+}
+
+/// A recovery that has yet to be [proved](crate::proof).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The number of the checkpoint that it went on from.
+    pub recovery: u64,
+    /// What the disk had at that time.
+    pub saved: Option<Label>,
 }
 
 impl Ledger {

@@ -218,3 +218,28 @@ impl<'job> Memory<'job> {
         self.start_copies(comm, exposed.map(|it| (Holding { holder: it.owner, ..it }, partners.of(it.owner))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+
+    #[test]
+    fn a_later_pass_finds_only_whole_published_images_and_uses_the_other_slots_again() {
+        let disk = Disk(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored/version-2").into());
+        let label = disk.latest(disk.runs().unwrap()[0]).unwrap().unwrap();
+        for _ in 0..3 {
+            let mut memory = Memory::open().unwrap();
+            memory.keep_only(|_| false).unwrap();
+            let [whole, torn, _unpublished] =
+                [0, 1, 2].map(|rank| disk.read(label, rank, |it| memory.slot(it)).unwrap());
+            whole.bytes.publish(tag(label.number, 0));
+            let mut torn = Arc::into_inner(torn.bytes).unwrap();
+            torn.publish(tag(label.number, 1));
+            torn[100] ^= 1;
+
+            let owners = Vec::from_iter(Memory::open().unwrap().images.iter().map(|image| image.header.rank));
+            assert_eq!((owners, slots().unwrap().len()), (vec![0], 3));
+        }
+    }
+}

@@ -70,7 +70,8 @@ impl Holdings {
     fn find() -> Result<Option<Self>> {
         let Progress { rank, confirmed, checked, .. } = Record::read(Progress::NAME)?;
         let (ledger, desk): (Ledger, Desk) = (Record::read(Ledger::NAME)?, Record::read(Desk::NAME)?);
-        let wanted = confirmed.max(ledger.saved.map_or(0, |saved| saved.number + 1))..=checked;
+        let wanted = confirmed.max(ledger.saved.map_or(0, |saved| saved.number + 1))
+            ..=checked.min(ledger.ceiling.unwrap_or(u64::MAX));
         let mut slots = Vec::new();
         for (_, file) in memory::slots()? {
             slots.extend(

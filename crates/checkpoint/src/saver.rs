@@ -17,7 +17,7 @@ use shoal::{Communicator, InPlace, Operation};
 use crate::disk::Disk;
 use crate::error::{Result, fail};
 use crate::image::{Image, Label};
-use crate::ledger::{Desk, Ledger, Record};
+use crate::ledger::{Desk, Doubt, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
 use crate::rescue::label_of_rescue;
 use crate::run::{Run, choose_origin, say_why_unfinished};
@@ -220,6 +220,28 @@ impl Saver {
         Ok(comm.barrier()?)
     }
 
+    /// Says which `recovery` has yet to be proved, if any. A doubt lasts until none has. All ranks call it.
+    pub fn doubt(&mut self, recovery: Option<u64>) -> Result {
+        if recovery.is_some() != self.ledger.doubt.is_some() {
+            self.change(|it| it.doubt = recovery.map(|recovery| Doubt { recovery, saved: it.saved }))?;
+        }
+        Ok(())
+    }
+
+    /// For a job that ends because a proof has failed. No checkpoint from after a doubted recovery may count. All ranks call it.
+    pub fn withdraw_doubted(&mut self, comm: &Communicator) -> Result {
+        let (Some(Doubt { recovery, .. }), pending, job) =
+            (self.ledger.doubt, self.ledger.pending, self.desk.job)
+        else {
+            return Ok(());
+        };
+        self.abandon_beyond(comm, recovery, |disk| {
+            let mut later =
+                disk.labels(job)?.into_iter().chain(pending).filter(|label| label.number > recovery);
+            later.try_for_each(|label| disk.abandon(label))
+        })
+    }
+
     /// For a pass that starts from checkpoint `number`, and may undo what the program did after that. So no later one may ever
     /// be resumed. All ranks call it.
     pub fn begin_pass(&mut self, comm: &Communicator, number: u64) -> Result {
@@ -351,7 +373,7 @@ impl Saver {
 
     /// Has rank 0 remove what is not needed, and make the run's folder again if the disk has come back empty.
     fn start_tidying(&mut self, comm: &Communicator, failed: Option<Label>) {
-        let (run, Ledger { build, saved, .. }, holding) =
+        let (run, Ledger { build, saved, doubt, .. }, holding) =
             (self.run(), Ledger::clone(&self.ledger), self.holding.clone());
         let hold = move |run: &Run| {
             holding.call_once(|| drop(run.disk.hold(run.id).map(|file| shelf::put(HOLD, &file))))
@@ -369,7 +391,7 @@ impl Saver {
             failed.map_or(Ok(()), |label| run.disk.remove(label))?;
             run.begin(build)?;
             hold(&run);
-            run.tidy(saved)
+            run.tidy(doubt.map_or(saved, |doubt| doubt.saved))
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }
@@ -428,6 +450,7 @@ impl Saver {
     /// For the pass of `label`, which has succeeded here. Its last commit goes to disk, since the program may have stopped short.
     /// The job may yet fail, so the keepers [finish the run](crate::run::finish_run) as their models exit. All ranks call it.
     pub fn end_pass(&mut self, comm: &Communicator, label: Label, image: Option<&Image>) -> Result {
+        self.doubt(None)?;
         self.start_tidying(comm, None);
         self.settle(comm, image.map(|image| (label, image)), Demand::Latest)?;
         let error = self.disk.sign_in(label, comm.rank()).err();

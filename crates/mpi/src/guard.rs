@@ -204,11 +204,11 @@ fn raise(
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
-    if let Some(failure) = error.failure() {
-        link::doom(failure);
+    if let Some(failure) = error.failure().filter(|it| link::is_restartable() && link::is_fault(it)) {
         if listener.is_unasked() {
-            link::stop_if_doomed();
+            link::fault(failure)
         }
+        link::doom(failure);
     }
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);

@@ -135,7 +135,7 @@ fn fortran_recovers_with_its_checks_a_static_runtime_or_the_address_sanitizer() 
 }
 
 #[test]
-fn input_from_before_the_loop_is_right_if_each_pass_rewinds_it_and_otherwise_an_error() {
+fn input_from_before_the_loop_is_right_whether_each_pass_rewinds_it_or_not() {
     for model in [in_c(), in_fortran("forced", "-O2"), in_fortran("forced-static", "-static-libgfortran")] {
         for habit in ["REWINDS=1", ""] {
             let site = site_with_forcing();
@@ -144,11 +144,7 @@ fn input_from_before_the_loop_is_right_if_each_pass_rewinds_it_and_otherwise_an_
             let job = site.job(&format!("CRASH_AT=17 VICTIM=1 HAS_HEADER=1 {habit}"), &model, "");
             let run = job.layout("3x1").options("--spares 1").run();
             assert!(run.stderr.contains("going on from"), "{run}");
-            if habit.is_empty() {
-                super::checkpoints::assert_failed(&run, "a read has found nothing");
-            } else {
-                assert_reference_output(&site, &run);
-            }
+            assert_reference_output(&site, &run);
         }
     }
 }

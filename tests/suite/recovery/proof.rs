@@ -157,6 +157,14 @@ fn a_refusal_leaves_the_checkpoint_from_which_the_mended_model_goes_on() {
 }
 
 #[test]
+fn a_late_refusal_leaves_the_disk_what_it_had_before_the_recovery() {
+    let site = Site::new();
+    assert_failed(&c().run_in(&site, "", "CRASHES=15", "forgets_speed"), "may be wrong");
+    let resumed = c().run_in(&site, "", "SHOAL_RESUME=on", "forgets_speed");
+    assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{resumed}");
+}
+
+#[test]
 fn a_fault_right_after_a_commit_is_proved_after_the_next() {
     for model in [c(), fortran()] {
         let run = model.assert_refused("CRASHES=15", "forgets_speed", "height");

@@ -24,7 +24,9 @@ fn on_disk(job: Job, directory: &TempDir) -> Job {
 #[track_caller]
 fn finishes_from(job: Job, step: usize) -> Run {
     let run = job.run();
-    let last_start = run.stdout.lines().rfind(|line| line.starts_with("from "));
+    // The proof of a recovery may start the model again later.
+    let checks = run.stderr.matches("to check the recovery").count();
+    let last_start = run.stdout.lines().filter(|line| line.starts_with("from ")).nth_back(checks);
     assert_eq!(last_start, Some(&*format!("from {step}")), "{run}");
     assert!(run.status.success() && run.stdout.matches("of 8 passed").count() == 8, "{run}");
     run
@@ -61,6 +63,11 @@ fn the_checkpoint_before_stays_while_a_commit_is_unconfirmed() {
     // The copies take a second or more.
     let job = losing(&[0], 20).env("TWIST", "unconfirmed").env("SHOAL_MACHINE", "link=10mbit");
     finishes_from(job.options("--bandwidth 10mbit"), 10);
+}
+
+#[test]
+fn a_restore_that_could_overwrite_an_access_is_refused_in_a_window_from_before_the_loop() {
+    fails_with(model().env("TWIST", "early_window"), "put a barrier in between");
 }
 
 #[test]

@@ -79,7 +79,23 @@ fn shelf_error(cause: std::io::Error) -> Error {
 
 impl<'job> Checkpoints<'job> {
     pub(crate) fn prove(&mut self, work: impl FnOnce(&mut Proof<'job>) -> Result) -> Result {
-        self.proof.as_mut().map_or(Ok(()), work)
+        // A program that has ignored a fault may have anything in its arrays.
+        self.proof.as_mut().filter(|_| !link::is_doomed()).map_or(Ok(()), work)
+    }
+
+    /// For a meeting of all ranks that may end a check. What the disk had before a recovery stays until that is proved,
+    /// and a refusal withdraws all that has been saved since.
+    pub(crate) fn hear_proof(&mut self, meet: impl FnOnce(&mut Proof<'job>) -> Result) -> Result {
+        link::stop_if_doomed();
+        let outcome = self.prove(meet);
+        match (&outcome, &mut self.saver) {
+            (Ok(()), Some(saver)) => saver.doubt(self.proof.as_ref().and_then(Proof::unproved_recovery))?,
+            (Err(Error::Final(ErrorKind::Checkpoint, _)), Some(saver)) => {
+                saver.withdraw_doubted(&self.comm)?
+            }
+            _ => {}
+        }
+        outcome
     }
 
     /// For a binding, before each call that communicates, while [`is_watching`] holds. `find` gives a protected array by its name,
@@ -252,6 +268,14 @@ impl<'job> Proof<'job> {
         self.get_ready();
         self.readiness.take().expect("this rank is ready").wait()?;
         Ok(())
+    }
+
+    /// The checkpoint of a recovery whose check has been put off.
+    fn unproved_recovery(&self) -> Option<u64> {
+        match self.due.or(self.rehearsal)? {
+            Rehearsal::Short(recovery) | Rehearsal::Whole(recovery) => Some(recovery),
+            Rehearsal::Asked => None,
+        }
     }
 
     fn get_ready(&mut self) {

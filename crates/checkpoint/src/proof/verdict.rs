@@ -116,7 +116,7 @@ fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTre
     let damage = match head.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
             format!(
-                " All that it has computed and saved since it went on from checkpoint {recovery} may be wrong."
+                " All that it has computed since it went on from checkpoint {recovery} may be wrong, so no later checkpoint counts."
             )
         }
         _ => String::new(),

@@ -70,6 +70,7 @@ fn run_pass(world: &Communicator<'static>, model: impl FnOnce() -> std::ffi::c_i
     let mut checkpoints = Checkpoints::begin(world)?;
     *lock(&PASS) = Some(Pass { arrays: Protected::at_start(&mut checkpoints), checkpoints });
     IS_IN_PASS.store(true, Ordering::Relaxed);
+    rma::restores::note_older_windows();
     let code = model();
     IS_IN_PASS.store(false, Ordering::Relaxed);
     if code != SUCCESS {

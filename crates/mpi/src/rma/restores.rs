@@ -59,6 +59,13 @@ pub fn may_any_hold(mut arrays: impl Iterator<Item = Region>) -> bool {
     !windows.is_empty() && arrays.any(|array| windows.iter().any(|&window| holds(window, &array)))
 }
 
+/// For the start of the loop, which all ranks enter together. A restore may race with an access to these too.
+pub fn note_older_windows() {
+    for window in WINDOWS.handles() {
+        let _ = WINDOWS.inspect(window, note_new);
+    }
+}
+
 /// For an array that has been restored. Returns the windows in which it may lie.
 pub fn note_restore(array: &Region) -> Result<u64> {
     let (windows, collectives) = (WINDOWS.handles(), init::get()?.collectives_called());

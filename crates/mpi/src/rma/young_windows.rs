@@ -16,7 +16,7 @@ use crate::error::errhandler::Owner;
 use crate::ft::resilient::is_in_pass;
 use crate::guard::lock;
 
-/// A window of all ranks that the pass has made since its last commit.
+/// A window of all ranks that is new to the pass since its last commit.
 #[derive(Default)]
 struct Young {
     bit: u64,

@@ -15,6 +15,7 @@ use shoal_os::process::spawn_library_thread;
 
 use super::{fault, is_fault, is_restartable, shelf};
 use crate::Failure;
+use crate::progress::ending::revoke_all;
 
 /// A recovery waits for so long if the program computes, ignores the error, or meets it on a thread that does not lead the pass.
 pub const GRACE: Duration = Duration::from_millis(500);
@@ -25,8 +26,8 @@ const ALARM: &str = "alarm";
 
 static FIRST_FAULT: OnceLock<Failure> = OnceLock::new();
 
-/// For a kept model that asks for codes. The keeper mostly finds a fault first, and some thread then calls `revoke_all`.
-pub(crate) fn listen_for_faults(revoke_all: fn()) {
+/// For a kept model that asks for codes. The keeper mostly finds a fault first, and some thread then revokes all communicators.
+pub(crate) fn listen_for_faults() {
     static ONCE: Once = Once::new();
     let listen = || -> io::Result<()> {
         let mut alarm = File::from(above_standard(|| eventfd(0, EventfdFlags::CLOEXEC))?);
@@ -59,13 +60,18 @@ pub fn doom(failure: &Failure) {
         thread::sleep(GRACE);
         stop_if_doomed();
     };
-    if is_restartable()
-        && is_fault(failure)
-        && FIRST_FAULT.set(failure.clone()).is_ok()
-        && spawn_library_thread("shoal-doomed", STACK_BYTES, wait).is_err()
-    {
-        stop_if_doomed();
+    if is_restartable() && is_fault(failure) && FIRST_FAULT.set(failure.clone()).is_ok() {
+        // What it computes from now on must reach no other rank.
+        revoke_all();
+        if spawn_library_thread("shoal-doomed", STACK_BYTES, wait).is_err() {
+            stop_if_doomed();
+        }
     }
+}
+
+/// Whether a call has returned a fault.
+pub fn is_doomed() -> bool {
+    FIRST_FAULT.get().is_some()
 }
 
 /// Returns only if no call has returned a fault.

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use shoal_os::descriptor::{Checked, await_input};
 
 pub(crate) use self::doom::listen_for_faults;
-pub use self::doom::{GRACE, doom, ring_alarm, stop_if_doomed};
+pub use self::doom::{GRACE, doom, is_doomed, ring_alarm, stop_if_doomed};
 use self::page::{Welcome, Word};
 pub use self::record::Record;
 use crate::init::descriptors::{receive_with_files, send_with_files};

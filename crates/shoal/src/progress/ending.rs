@@ -263,11 +263,14 @@ pub fn set_errors_fatal(are_fatal: bool) {
 /// A restartable model that has asked for error codes is to get one at a fault, before its keeper ends it.
 pub(crate) fn listen_if_codes_are_wanted() {
     if link::is_restartable() && !are_errors_fatal() {
-        link::listen_for_faults(|| {
-            if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
-                runtime.with(|engine| engine.revoke_all());
-            }
-        });
+        link::listen_for_faults();
+    }
+}
+
+/// Revokes every communicator that this process shares with another.
+pub(crate) fn revoke_all() {
+    if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
+        runtime.with(|engine| engine.revoke_all());
     }
 }
 

@@ -377,7 +377,7 @@ impl Job {
         last_line::release();
         crate::progress::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
-        result.inspect(|()| super::rollback::run_last_work())
+        result.inspect(|()| super::passes::run_last_work())
     }
 
     /// Warns of what the program has left unfinished, once finalizing has succeeded.

@@ -38,9 +38,9 @@ mod lease;
 mod message;
 mod operator;
 mod partitioned;
+mod passes;
 mod rank_table;
 mod recorded;
-mod rollback;
 pub mod topology;
 pub mod window;
 
@@ -58,7 +58,7 @@ pub use self::message::{Receiving, Sending};
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};
 pub use self::partitioned::PartitionedSend;
-pub use self::rollback::after_finalizing;
+pub use self::passes::after_finalizing;
 pub use crate::diagnose::crash_report::Complaint;
 
 /// The result of an action. Only the engine's errors arise at this layer.

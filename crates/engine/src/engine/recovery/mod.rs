@@ -8,11 +8,11 @@
 //! | [`queued_agrees`] | Decides several agrees at once |
 //! | [`mod@no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
 //! | [`spares`] | Brings standbys into a rebuilt communicator |
-//! | [`rollback`] | Revokes everything, for a program that goes back to a checkpoint |
+//! | [`passes`] | What a commit asks of the engine, and the revoking of everything that ends a pass |
 
 mod no_quorum;
+mod passes;
 mod queued_agrees;
-mod rollback;
 mod spares;
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use shoal_wire::{Cause, CommId, Fabric, Origin, Process, RangeSet};
 
 pub(crate) use self::no_quorum::Unclaimed;
 use self::no_quorum::no_quorum;
-pub use self::rollback::Backlog;
+pub use self::passes::Backlog;
 pub(crate) use self::spares::Spares;
 use super::Engine;
 use crate::base::limits::LATE_WARNING;

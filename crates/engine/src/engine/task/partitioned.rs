@@ -78,16 +78,6 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// If `send` is a partitioned send that has yet to leave, has it fail instead.
-    pub fn abandon_partitioned_send(&mut self, send: Request) {
-        let task = self.tasks.get_mut(&send.index).filter(|task| task.request == send);
-        if let Some(Work::Partitioned(partitioned)) = task.map(|task| &mut task.work) {
-            partitioned.data = None;
-            self.worker.requests.wake_all();
-            self.run_tasks();
-        }
-    }
-
     /// Has the partitioned sends that have yet to leave fail instead.
     pub(crate) fn abandon_partitioned_sends(&mut self) {
         for task in self.tasks.values_mut() {

@@ -1,4 +1,4 @@
-//! What a program needs in order to give up all that it was doing, and go back to a checkpoint.
+//! What the resilient loop needs: to find that nothing is under way at a commit, and to end all calls at a fault.
 
 use shoal_wire::{CommId, Fabric};
 
