@@ -9,6 +9,7 @@
 #include <stdbool.h>
 #include <stdlib.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -33,7 +34,8 @@ static char due_occasion;
 
 /* Returns false if the storm is over. */
 static bool enter_in_tally(void) {
-    int tally = open(getenv("TALLY"), O_WRONLY | O_APPEND);
+    /* By `open`, a set-up that is repeated would get a draft of the file. */
+    int tally = syscall(SYS_openat, AT_FDCWD, getenv("TALLY"), O_WRONLY | O_APPEND);
     flock(tally, LOCK_EX);
     if (getenv("NODE_RANKS") && lseek(tally, 0, SEEK_END) % 25 == 24)
         due_occasion = 'p';

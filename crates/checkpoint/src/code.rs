@@ -43,7 +43,7 @@ impl Code {
     }
 
     pub fn check_libraries(&mut self) -> Result {
-        let libraries = shoal_os::own_libraries::files_and_hashes();
+        let libraries = shoal_program::own_libraries::files_and_hashes();
         libraries.into_iter().try_for_each(|(file, hash)| file.map_or(Ok(()), |file| self.check(&file, hash)))
     }
 

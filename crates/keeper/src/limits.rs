@@ -45,5 +45,8 @@ pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
 
+/// How often rank 0's keeper looks whether the hook before a restart has ended.
+pub const HOOK_POLL: Duration = Duration::from_millis(10);
+
 /// After an outage each keeper sends the next so much, which takes a connection and packets of full size.
 pub const LOAD_BYTES: usize = 128 << 10;
