@@ -1,5 +1,5 @@
-/* To be preloaded into a program in the resilient loop. Its processes crash $CRASHES times in all, at random: in or soon after
- * a commit, or as spares that are being restored. Each crash first adds a byte to the file $TALLY: `c` or `r`.
+/* To be preloaded into a program in the resilient loop. Its ranks crash with their keepers $CRASHES times in all, at random: in or soon after
+ * a commit, or as they are being restored. Each crash first adds a byte to the file $TALLY: `c` or `r`.
  *
  * With $NODE_RANKS each crash takes a whole node of so many. Every 25th is then a pause that outlasts the job's patience: `p`. */
 #define _GNU_SOURCE
@@ -9,6 +9,7 @@
 #include <stdbool.h>
 #include <stdlib.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -29,23 +30,44 @@ static void strike_node(int number) {
     kill(0, number == SIGALRM ? SIGKILL : SIGSTOP);
 }
 
-static void crash_soon(char occasion) {
-    static bool is_doomed;
-    int number = getenv("NODE_RANKS") ? SIGALRM : SIGKILL;
-    if (number != SIGKILL && getppid() != getpgrp())
-        return;
-    int tally = open(getenv("TALLY"), O_WRONLY | O_APPEND);
+static char due_occasion;
+
+/* Returns false if the storm is over. */
+static bool enter_in_tally(void) {
+    /* By `open`, a set-up that is repeated would get a draft of the file. */
+    int tally = syscall(SYS_openat, AT_FDCWD, getenv("TALLY"), O_WRONLY | O_APPEND);
     flock(tally, LOCK_EX);
-    if (number != SIGKILL && lseek(tally, 0, SEEK_END) % 25 == 24)
-        number = SIGVTALRM, occasion = 'p';
-    if (!is_doomed && lseek(tally, 0, SEEK_END) < atoi(getenv("CRASHES")) && write(tally, &occasion, 1) == 1) {
-        is_doomed = true;
-        if (number != SIGKILL)
-            signal(number, strike_node);
-        /* From 10 us to 40 ms, with each doubling as likely. */
-        signal_after(number, (struct timespec){.tv_nsec = (10000L + draw(10000)) << draw(12)});
-    }
+    if (getenv("NODE_RANKS") && lseek(tally, 0, SEEK_END) % 25 == 24)
+        due_occasion = 'p';
+    bool is_entered = lseek(tally, 0, SEEK_END) < atoi(getenv("CRASHES")) && write(tally, &due_occasion, 1) == 1;
     close(tally);
+    return is_entered;
+}
+
+/* It counts only now, since another crash may end this model before its time has come. */
+static void strike_rank(int number) {
+    if (number && enter_in_tally())
+        kill(getppid(), SIGKILL), raise(SIGKILL);
+}
+
+static void crash_soon(char occasion) {
+    bool takes_node = getenv("NODE_RANKS");
+    if (due_occasion || (takes_node && getppid() != getpgrp()))
+        return;
+    due_occasion = occasion;
+    if (takes_node && !enter_in_tally())
+        return;
+    int number = due_occasion == 'p' ? SIGVTALRM : SIGALRM;
+    signal(number, takes_node ? strike_node : strike_rank);
+    /* From 10 us to 40 ms, with each doubling as likely. */
+    signal_after(number, (struct timespec){.tv_nsec = (10000L + draw(10000)) << draw(12)});
+}
+
+/* Whether this is the one of so many ranks or nodes. */
+static bool is_picked(unsigned times) {
+    int size;
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    return draw(times * size / (getenv("NODE_RANKS") ? atoi(getenv("NODE_RANKS")) : 1)) == 0;
 }
 
 static bool is_replacement(void) {
@@ -56,18 +78,17 @@ static bool is_replacement(void) {
 
 int MPIX_Checkpoint_commit(void) {
     static int commits;
-    int size;
-    MPI_Comm_size(MPI_COMM_WORLD, &size);
     /* The storm begins once a checkpoint is on disk, since it may take a rank together with its partner. */
     if (!is_replacement() && ++commits <= 2)
         return PMPIX_Checkpoint_commit() || (commits == 1 && MPIX_Checkpoint_wait());
-    if (draw(getenv("NODE_RANKS") ? size / atoi(getenv("NODE_RANKS")) : size) == 0)
+    if (is_picked(1))
         crash_soon('c');
     return PMPIX_Checkpoint_commit();
 }
 
 int MPIX_Run_resilient(MPIX_Resilient_function *model, void *context) {
-    if (is_replacement() && draw(3) == 0)
+    /* Among single ranks, a third of the recoveries are hit. */
+    if (is_replacement() && (getenv("NODE_RANKS") ? draw(3) == 0 : is_picked(3)))
         crash_soon('r');
     return PMPIX_Run_resilient(model, context);
 }
