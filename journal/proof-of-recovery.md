@@ -18,6 +18,13 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
   Now 8 passes must agree, and if the record is short the last two run on to the commit, where they have been through many more races. The cost falls only on a job that is about to be refused.
 - **The first change of a counter can come before any work.** `do step = first, last` counts up first. With a halo exchange after the restore and a reduction after the commit, that refused a right model.
   At the first change an array now counts only if the first pass had changed it.
+- **A program that ignores error codes spoils the record.** It steps on with garbage until its keeper ends it, and the fresh pass was held to that. Now it takes no look once a call has returned a fault, and its communicators are revoked.
+- **A record is a file in memory, and so obeys `ulimit -f`.** A failed write ended the job. It now only ends the record.
+- **An array that stands still matches, and proves nothing.** A tester read a forcing only in every tenth step, packed the state only before each commit, and forgot something only on the node that was lost. Each was wrong with status 0.
+  Now every array that changes in the interval must have been seen changing, or a rehearsal follows. That costs one more start in a job's life for a model that, say, protects the length of its output just before each commit.
+  Rehearsing after every recovery would be simpler, but would repeat an interval and its output for every model.
+- **The only counter may be what goes wrong.** Looks that pair by its value then never pair. Its array is now compared after as many changes.
+- **A table of 20 timers turned the whole check off,** and a double that was protected as bytes passed for padding, since 720.0 and 1395.0 both begin with a zero byte.
 
 ## Traps that were seen beforehand
 
@@ -31,9 +38,9 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
 ## What it cannot see
 
 - State that never reaches a protected array, such as a mean that only goes to the output. None of the four ways sees that unless it is sent.
-- State that reaches one only later than the fault came, such as a forcing that is read once a day. `--rehearse` covers two whole intervals.
+- State that acts only later than the fault came, on an array that changes in every step anyway, such as a forcing that is read once a day. `--rehearse` covers two whole intervals.
 - State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
-- State that only the lost node's ranks had, and that had reached no other rank. Their records went with their keepers.
+- State that only the lost node's ranks had, if it had reached no other rank, and acts on an array that changes on the others too. Their records went with their keepers.
 - Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.

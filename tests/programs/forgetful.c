@@ -19,7 +19,7 @@ enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
 static char **habits;
 static int rank, size, crash_at = -1, restarts;
 static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
-static double push, soil, total, seconds;
+static double push, soil, total, seconds, timers[20];
 typedef struct {
     long rainfall;
     int step;
@@ -67,7 +67,12 @@ static void protect(void) {
         MPIX_Checkpoint_protect("state", &state, has("one_structure") ? offsetof(State, ballast) : sizeof state, MPI_BYTE);
         return;
     }
+    if (has("forgets_step")) {
+        MPIX_Checkpoint_protect("rainfall", &rainfall, 1, MPI_LONG);
+        return;
+    }
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    MPIX_Checkpoint_protect("timers", timers, 20, MPI_DOUBLE);
     MPIX_Checkpoint_protect("height", height, CELLS + 1, MPI_DOUBLE);
     MPIX_Checkpoint_protect("speed", speed, has("forgets_speed") ? 0 : CELLS, MPI_DOUBLE);
     MPIX_Checkpoint_protect("rainfall", &rainfall, 1, MPI_LONG);
@@ -95,6 +100,8 @@ static void commit(void) {
 static void vary(void) {
     if (has("timer"))
         seconds += MPI_Wtime();
+    if (has("timers"))
+        timers[3] += MPI_Wtime();
     if (has("coarse_timer") && step % 2)
         clock_s = time(NULL);
     if (has("padding"))
@@ -144,6 +151,10 @@ static void advance(FILE *forcing) {
         push = 1e-3;
     static int days;
     if (has("forgets_on_rank_2") && rank == 2)
+        soil += ++days;
+    if (has("seldom") && step % INTERVAL == 3)
+        soil += has("forgets_seldom") ? ++days : step;
+    if (has("forgets_on_rank_1") && rank == 1)
         soil += ++days;
     static double drift = 1;
     if (has("forgets_drift"))

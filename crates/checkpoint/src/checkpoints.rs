@@ -86,7 +86,7 @@ impl<'job> Checkpoints<'job> {
             if regions.len() < arrays.len() {
                 fail!(Misuse, "two arrays have the same name");
             }
-            self.before_commit(&regions)?;
+            self.before_commit(&regions);
             self.commit_regions(&regions)
         })
     }

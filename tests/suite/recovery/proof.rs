@@ -111,12 +111,38 @@ fn forgotten_state_is_refused_in_c() {
 
 #[test]
 fn forgotten_state_is_refused_whatever_the_shape_of_the_loop() {
-    for habit in
-        ["counts_first", "commits_first", "gathers", "swaps names_again", "silent", "timer", "padding"]
-    {
+    for habit in [
+        "counts_first",
+        "commits_first",
+        "gathers",
+        "swaps names_again",
+        "silent",
+        "timer",
+        "timers",
+        "padding",
+    ] {
         c().assert_refused("CRASHES=17", &format!("forgets_speed {habit}"), "height");
     }
     c().assert_refused("CRASHES=17 LOST=1", "forgets_speed", "height");
+}
+
+#[test]
+fn an_array_that_stood_still_in_the_record_is_rehearsed_once() {
+    c().assert_refused("CRASHES=17", "seldom forgets_seldom", "soil");
+    c().assert_refused("CRASHES=17 LOST=1", "forgets_on_rank_1", "soil");
+    let run = c().assert_right("CRASHES=7,0,22", "seldom");
+    assert_eq!([RESTART, "going on from"].map(|text| run.stderr.matches(text).count()), [1, 2], "{run}");
+}
+
+#[test]
+fn a_counter_that_is_wrong_itself_is_refused() {
+    c().assert_refused("CRASHES=17", "forgets_step", "rainfall");
+}
+
+#[test]
+fn a_set_up_that_fills_halos_is_no_step() {
+    c().assert_proved_at_once("CRASHES=17 LOST=1", "commits_first counts_first");
+    c().assert_refused("CRASHES=15", "commits_first counts_first forgets_speed", "height");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::counters::Counter;
 use super::digest::{Difference, Digest};
-use super::limits::SMALL_BYTES;
+use super::limits::{SMALL_BYTES, TABLE_BYTES};
 use super::record::{Lessons, Look, Moment, Record, Trial};
 
 #[derive(Default)]
@@ -17,8 +17,27 @@ pub struct Check {
     /// The place of the one that shows most, of those that it has reached, and what this pass had then.
     /// Earlier ones do not count, since a model may fill its halos after a restore, and otherwise later in a step.
     deepest: Option<(usize, Look)>,
+    /// Whether that has only the counters, since their values do not show that the moments are the same.
+    is_paired_by_count: bool,
     /// Whether that is at another moment than in the first fresh pass.
     is_astray: bool,
+}
+
+/// How a moment of this pass corresponds to the look at a place in the record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pairing {
+    ByValue(usize),
+    /// A counter has changed as often, but to another value. Either it is wrong itself, or this is another moment.
+    ByCount(usize),
+}
+
+/// Whether the model has gone on from the checkpoint. Of the ranks' answers, the last in this list counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stepping {
+    LikelyNot,
+    Likely,
+    No,
+    Yes,
 }
 
 /// How a rank's arrays compare with the record.
@@ -43,7 +62,8 @@ fn note_variation<'a>(
         let difference = first.get(name).map_or(Difference::None, |it| it.difference(digest));
         if difference != Difference::None {
             lessons.varying.insert(name.clone());
-            lessons.is_erratic |= digest.bytes > SMALL_BYTES && difference != Difference::Padding;
+            lessons.is_unsteady |= digest.bytes > SMALL_BYTES && difference != Difference::Padding;
+            lessons.is_erratic |= digest.bytes > TABLE_BYTES && difference != Difference::Padding;
         }
     }
 }
@@ -57,42 +77,80 @@ impl Check {
         self.ahead.is_empty()
     }
 
-    /// For a call that has found `changed` counters, of `all`. Returns the place of the look to which it corresponds.
-    pub fn reach_call(&mut self, changed: &[Counter], all: &[Counter]) -> Option<usize> {
+    /// For a call that has found `changed` counters, of `all`. Returns the look to which it corresponds.
+    pub fn reach_call(&mut self, changed: &[Counter], all: &[Counter]) -> Option<Pairing> {
         let counters = |place: usize| match &self.record.looks[place].moment {
-            Moment::Call(counters) => Some(counters),
-            Moment::Commit(_) => None,
+            Moment::Call(counters) => &counters[..],
+            Moment::Commit(_) => &[],
+        };
+        let find = |matches: &dyn Fn(&Counter, &Counter) -> bool| {
+            let is_reached = |then: &Counter| changed.iter().any(|now| matches(now, then));
+            self.ahead.iter().copied().find(|&place| counters(place).iter().any(is_reached))
         };
         // One is enough. Another may be a timer, or be wrong by now.
-        let reached =
-            |&place: &usize| counters(place).is_some_and(|it| it.iter().any(|it| changed.contains(it)));
+        let pairing = find(&|now, then| now == then).map(Pairing::ByValue);
         let is_past = |then: &Counter| all.iter().any(|now| now.is(then) && now.changes >= then.changes);
-        let place = self.ahead.iter().copied().find(reached);
-        self.ahead.retain(|&it| Some(it) != place && !counters(it).is_some_and(|it| it.iter().all(is_past)));
-        place
+        let is_over = |place| !counters(place).is_empty() && counters(place).iter().all(is_past);
+        let by_count = find(&|now, then| now.is(then) && now.changes == then.changes);
+        self.ahead.retain(|&place| pairing != Some(Pairing::ByValue(place)) && !is_over(place));
+        pairing.or(by_count.map(Pairing::ByCount))
     }
 
     /// The same for a commit. A model that commits by the clock may do so at another step.
-    pub fn reach_commit(&self, all: &[Counter]) -> Option<usize> {
+    pub fn reach_commit(&self, all: &[Counter]) -> Option<Pairing> {
         let is_same = |then: &Counter| all.iter().any(|now| now.is(then) && now.value == then.value);
         self.ahead.iter().copied().find(|&place| {
             matches!(&self.record.looks[place].moment, Moment::Commit(it) if it.is_empty() || it.iter().any(is_same))
-        })
+        }).map(Pairing::ByValue)
     }
 
-    /// Whether the model has gone on from the checkpoint. Its set-up alone may have changed timers and halos.
-    pub fn has_stepped(&self, counters: &[Counter], arrays: &BTreeMap<String, Digest>) -> bool {
-        let mut stepping = self.record.looks.iter().flat_map(|look| look.moment.counters()).peekable();
-        if stepping.peek().is_some() {
-            return stepping.any(|then| counters.iter().any(|now| now.is(then) && now.changes > 0));
+    fn is_idle(&self, name: &str, digest: &Digest) -> bool {
+        self.committed.get(name).is_some_and(|it| it.has_bytes_of(digest))
+    }
+
+    /// Those of `arrays` that are not as the checkpoint has them.
+    pub fn changed(&self, arrays: &BTreeMap<String, Digest>) -> BTreeSet<String> {
+        arrays.iter().filter(|(name, it)| !self.is_idle(name, it)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// For the first commit of the pass. The model's set-up alone may have changed timers and halos.
+    pub fn stepping(&self, counters: &[Counter], arrays: &BTreeMap<String, Digest>) -> Stepping {
+        let (changed, looks) = (self.changed(arrays), &self.record.looks);
+        let has_changed = |then: &Counter| counters.iter().any(|now| now.is(then) && now.changes > 0);
+        let mut recorded = looks.iter().flat_map(|look| look.moment.counters()).peekable();
+        let has_stepped = match looks.last() {
+            Some(_) if recorded.peek().is_some() => recorded.any(has_changed),
+            Some(look) => self.changed(&look.arrays).is_subset(&changed),
+            None if changed.is_empty() || !counters.is_empty() && !counters.iter().any(has_changed) => {
+                return Stepping::LikelyNot;
+            }
+            None => return Stepping::Likely,
+        };
+        if has_stepped { Stepping::Yes } else { Stepping::No }
+    }
+
+    pub fn compare(&mut self, pairing: Pairing, mut arrays: BTreeMap<String, Digest>) {
+        let (Pairing::ByValue(place) | Pairing::ByCount(place)) = pairing;
+        let (moment, is_by_count) =
+            (self.record.looks[place].moment.clone(), pairing == Pairing::ByCount(place));
+        if is_by_count {
+            arrays.retain(|name, it| {
+                it.bytes <= SMALL_BYTES && moment.counters().iter().any(|it| it.name == *name)
+            });
         }
-        arrays.iter().any(|(name, now)| !self.committed.get(name).is_some_and(|it| it.has_bytes_of(now)))
+        if self.deepest.is_none()
+            || (!is_by_count, moment.depth()) >= (!self.is_paired_by_count, self.depth())
+        {
+            (self.deepest, self.is_paired_by_count) = (Some((place, Look { moment, arrays })), is_by_count);
+        }
     }
 
-    pub fn compare(&mut self, place: usize, arrays: BTreeMap<String, Digest>) {
-        let moment = self.record.looks[place].moment.clone();
-        if self.deepest.as_ref().is_none_or(|(_, it)| moment.depth() >= it.moment.depth()) {
-            self.deepest = Some((place, Look { moment, arrays }));
+    /// The arrays whose changing has been compared. One that stood still says nothing of the steps that change it.
+    pub fn exercised(&self) -> BTreeSet<String> {
+        match self.deepest.as_ref().filter(|_| !self.is_paired_by_count) {
+            Some((_, Look { moment: Moment::Commit(_), arrays })) => arrays.keys().cloned().collect(),
+            Some((_, look)) if look.moment.is_enough() => self.changed(&look.arrays),
+            _ => BTreeSet::new(),
         }
     }
 
@@ -135,10 +193,11 @@ impl Check {
         let Some((place, look)) = self.deepest.as_ref().filter(|_| !self.is_astray) else {
             return Finding { is_doubtful: self.is_astray, ..Finding::default() };
         };
-        let mut finding = Finding { is_enough: look.moment.is_enough(), ..Finding::default() };
+        let mut finding =
+            Finding { is_enough: look.moment.is_enough() && !self.is_paired_by_count, ..Finding::default() };
         for (name, then) in &self.record.looks[*place].arrays {
             let Some(now) = look.arrays.get(name) else { continue };
-            let was_idle = self.committed.get(name).is_some_and(|it| it.has_bytes_of(then));
+            let was_idle = self.is_idle(name, then);
             match then.difference(now) {
                 // It may be memory that the model has left for good.
                 difference if self.may_be_elsewhere(name, look) => {

@@ -37,7 +37,7 @@ impl Head {
     pub fn of(region: &Region, contents: Contents) -> Option<Self> {
         let is_whole = region.len() <= SMALL_BYTES;
         let bytes = || region.to_vec(0, region.len().min(SMALL_BYTES));
-        (is_whole || contents == Contents::Bytes).then(|| Self { bytes: bytes(), contents, is_whole })
+        (is_whole || !contents.are_reals()).then(|| Self { bytes: bytes(), contents, is_whole })
     }
 }
 

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-/// A counter lies within so many bytes of an array's start. An array of no more may be a timer, and makes no model erratic.
+/// A counter lies within so many bytes of an array's start. An array of no more that varies is taken for a timer.
 pub const SMALL_BYTES: usize = 128;
+
+/// A table of timers may have so many bytes. If a larger array differs between fresh passes, the model is erratic.
+pub const TABLE_BYTES: usize = 4096;
 
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;

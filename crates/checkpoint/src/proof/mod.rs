@@ -25,7 +25,7 @@ use shoal::{Communicator, InPlace, Operation, Shipment, link};
 use shoal_os::Region;
 
 use self::budget::Budget;
-use self::check::Check;
+use self::check::{Check, Stepping};
 use self::counters::{Counter, Find};
 use self::digest::Digest;
 use self::known::Known;
@@ -61,6 +61,10 @@ pub(crate) struct Proof<'job> {
     number: u64,
     pub arrays: Known,
     counters: Vec<Counter>,
+    /// Only the first commit of a pass can have the state of the checkpoint.
+    may_recommit: bool,
+    /// The arrays, as they were committed, that a short rehearsal waits to see changed.
+    awaited: BTreeMap<String, Digest>,
 }
 
 enum Stage {
@@ -105,8 +109,10 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// For a binding, before [`commit_regions`](Self::commit_regions), unless another rank may still be writing to those.
-    pub fn before_commit(&mut self, regions: &BTreeMap<String, Region>) -> Result {
-        self.prove(|proof| proof.enter_commit(&|name| regions.get(name).cloned()))
+    pub fn before_commit(&mut self, regions: &BTreeMap<String, Region>) {
+        if let Some(proof) = self.proof.as_mut().filter(|_| !link::is_doomed()) {
+            proof.enter_commit(&|name| regions.get(name).cloned());
+        }
     }
 }
 
@@ -144,6 +150,8 @@ impl<'job> Proof<'job> {
             number: image.map_or(0, Image::number),
             arrays: Known::default(),
             counters: Vec::new(),
+            may_recommit: true,
+            awaited: BTreeMap::new(),
         };
         // A job that resumes has no record, and its user expects no step to be repeated.
         if let Some(image) = image.filter(|_| link::pass() > 0) {
@@ -164,16 +172,16 @@ impl<'job> Proof<'job> {
     }
 
     /// Adds a look to the record, if there is time for it.
-    fn record(&mut self, moment: Moment, find: Find) -> Result {
+    fn record(&mut self, moment: Moment, find: Find) {
         if self.rehearsal.is_none() && !self.budget.pay_for_look() {
-            self.stop();
-            return Ok(());
-        }
-        if let Stage::Recording { has_enough } = &mut self.stage {
-            *has_enough |= moment.is_enough();
+            return self.stop();
         }
         let look = Look { moment, arrays: self.arrays.digests(find) };
-        self.records.add(&look).map_err(shelf_error)
+        self.awaited.retain(|name, then| look.arrays.get(name).is_some_and(|now| now.has_bytes_of(then)));
+        if let Stage::Recording { has_enough } = &mut self.stage {
+            *has_enough |= look.moment.is_enough() && self.awaited.is_empty();
+        }
+        self.records.add(&look);
     }
 
     fn stop(&mut self) {
@@ -182,17 +190,16 @@ impl<'job> Proof<'job> {
     }
 
     /// For a commit that this rank enters, if no other can be writing to its arrays. The others may never come.
-    pub fn enter_commit(&mut self, find: Find) -> Result {
+    fn enter_commit(&mut self, find: Find) {
         if matches!(self.stage, Stage::Recording { .. }) && self.rehearsal.is_none() {
-            self.record_commit(find)?;
+            self.record_commit(find);
         }
-        Ok(())
     }
 
-    fn record_commit(&mut self, find: Find) -> Result {
+    fn record_commit(&mut self, find: Find) {
         counters::read(&mut self.counters, find);
         let changed = self.counters.iter().filter(|it| it.value_in(&self.arrays.heads) != Some(&it.value));
-        self.record(Moment::Commit(changed.cloned().collect()), find)
+        self.record(Moment::Commit(changed.cloned().collect()), find);
     }
 
     /// For when all ranks are in a commit, and before it saves anything.
@@ -202,18 +209,20 @@ impl<'job> Proof<'job> {
             Stage::Checking(mut check) => {
                 counters::read(&mut self.counters, find);
                 let digests = self.arrays.digests(find);
-                let has_stepped = check.has_stepped(&self.counters, &digests);
-                if self.comm.allreduce_one(u8::from(has_stepped), Operation::Max)? == 0 {
-                    self.stage = Stage::Recommitting(check);
+                let own =
+                    if self.may_recommit { check.stepping(&self.counters, &digests) } else { Stepping::Yes };
+                let stepping = self.comm.allreduce_one(own as u8, Operation::Max)?;
+                if [Stepping::No as u8, Stepping::LikelyNot as u8].contains(&stepping) {
+                    (self.stage, self.may_recommit) = (Stage::Recommitting(check), false);
                     return Ok(());
                 }
-                if let Some(place) = check.reach_commit(&self.counters) {
-                    check.compare(place, digests.clone());
+                if let Some(pairing) = check.reach_commit(&self.counters) {
+                    check.compare(pairing, digests.clone());
                 }
                 self.judge(*check, Some(digests))
             }
             _ if self.rehearsal.is_some() => {
-                self.record_commit(find)?;
+                self.record_commit(find);
                 self.rehearse()
             }
             _ => Ok(()),
@@ -225,13 +234,18 @@ impl<'job> Proof<'job> {
         (self.number, self.calls) = (label.number, 0);
         if let Stage::Recommitting(mut check) = std::mem::replace(&mut self.stage, Stage::Idle) {
             check.record.preface.label = label;
-            self.records.begin(&check.record.preface).map_err(shelf_error)?;
-            check.record.looks.iter().try_for_each(|look| self.records.add(look)).map_err(shelf_error)?;
+            self.records.begin(&check.record.preface);
+            for look in &check.record.looks {
+                self.records.add(look);
+            }
             self.stage = Stage::Checking(check);
             return Ok(());
         }
         let before = self.arrays.note_commit(regions);
         let is_asked = self.is_rehearsal_asked && self.lessons.rehearsals < REHEARSALS;
+        if !matches!(self.due, Some(Rehearsal::Short(_))) {
+            self.awaited.clear();
+        }
         self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
         let has_time = self.budget.grant(label.number, regions.values().map(Region::len).sum());
         if self.rehearsal.is_none() && (!has_time || self.lessons.is_erratic) {
@@ -243,7 +257,8 @@ impl<'job> Proof<'job> {
         watch::set(!self.counters.is_empty());
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
         let preface = Preface { label, origin: label, rehearsal: self.rehearsal, counters, moved };
-        self.records.begin(&preface).map_err(shelf_error)
+        self.records.begin(&preface);
+        Ok(())
     }
 
     /// For when the model has returned on all ranks.
@@ -330,12 +345,20 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
-        if let Some(arrays) = arrays {
-            check.teach_at_commit(&mut self.lessons, arrays);
+        if let Some(arrays) = &arrays {
+            check.teach_at_commit(&mut self.lessons, arrays.clone());
         }
-        let names = self.arrays.names();
-        let (verdict, warning) =
-            verdict::reach(&self.comm, &check, &mut self.lessons, &names, watch::is_race())?;
+        let (names, is_race) = (self.arrays.names(), watch::is_race(&self.lessons));
+        let (mut verdict, warning) = verdict::reach(&self.comm, &check, &mut self.lessons, &names, is_race)?;
+        if matches!(verdict, Verdict::Proved | Verdict::Open { .. }) && !self.lessons.is_erratic {
+            self.lessons.exercised.extend(check.exercised());
+            self.awaited = arrays.unwrap_or_default();
+            let untried = verdict::untried(&self.comm, &self.lessons, check.changed(&self.awaited))?;
+            self.awaited.retain(|name, _| untried.contains(name));
+            if first_rank(&self.comm, !untried.is_empty())?.is_some() && matches!(verdict, Verdict::Proved) {
+                verdict = Verdict::Open { needs_commit: false };
+            }
+        }
         let rehearsal = self.rehearsal.take();
         // After a fault in a rehearsal, its record may end early.
         let is_complete = link::was_on_purpose();

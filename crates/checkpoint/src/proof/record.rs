@@ -98,8 +98,12 @@ pub struct Trial {
 pub struct Lessons {
     /// The arrays in which two fresh passes have differed, so that they prove nothing.
     pub varying: BTreeSet<String>,
+    /// One of them is more than a timer, so the others may agree by chance.
+    pub is_unsteady: bool,
     /// One of them is large, so no other proves anything either.
     pub is_erratic: bool,
+    /// The arrays that have changed in steps which were compared.
+    pub exercised: BTreeSet<String>,
     pub has_warned: bool,
     pub rehearsals: u32,
     pub trial: Option<Trial>,
@@ -130,14 +134,14 @@ impl Lessons {
 /// The records of the two latest checkpoints, since a pass may start from either.
 pub struct Records {
     files: [Checked<File>; 2],
-    /// The file that is being written, and its length.
-    end: (usize, u64),
+    /// The file that is being written, and its length. None once a write has failed.
+    end: Option<(usize, u64)>,
 }
 
 impl Records {
     pub fn open() -> io::Result<Self> {
         let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok).map(Checked::new);
-        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: (0, 0) })
+        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: None })
     }
 
     pub fn find(&self, label: Label) -> io::Result<Option<Record>> {
@@ -151,20 +155,22 @@ impl Records {
         Ok((preface.label == label).then_some(Record { preface, looks }))
     }
 
-    pub fn begin(&mut self, preface: &Preface) -> io::Result<()> {
-        self.end = (preface.label.number as usize % 2, 0);
-        self.files[self.end.0].get()?.set_len(0)?;
-        self.append(preface)
+    /// A record that cannot be written, as under `ulimit -f`, only ends early.
+    pub fn begin(&mut self, preface: &Preface) {
+        let place = preface.label.number as usize % 2;
+        self.end = self.files[place].get().and_then(|file| file.set_len(0)).ok().map(|()| (place, 0));
+        self.append(preface);
     }
 
-    pub fn add(&mut self, look: &Look) -> io::Result<()> {
-        self.append(look)
+    pub fn add(&mut self, look: &Look) {
+        self.append(look);
     }
 
-    fn append(&mut self, entry: &impl Serialize) -> io::Result<()> {
+    fn append(&mut self, entry: &impl Serialize) {
         let bytes = encode(entry);
-        self.files[self.end.0].get()?.write_all_at(&bytes, self.end.1)?;
-        self.end.1 += bytes.len() as u64;
-        Ok(())
+        self.end = self.end.and_then(|(place, length)| {
+            self.files[place].get().ok()?.write_all_at(&bytes, length).ok()?;
+            Some((place, length + bytes.len() as u64))
+        });
     }
 }

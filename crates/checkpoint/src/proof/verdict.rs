@@ -48,18 +48,42 @@ where
     first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
 }
 
-/// An array that varies on one rank may be the same on another by chance.
-fn share_varying(comm: &Communicator, varying: &mut BTreeSet<String>, names: &BTreeSet<String>) -> Result {
-    let key = |name: &String| checksum(name.as_bytes());
+fn key(name: &str) -> u64 {
+    checksum(name.as_bytes())
+}
+
+/// Has all ranks `visit` the key of each name that any has in `names`, in the same order.
+fn for_each_key(
+    comm: &Communicator,
+    names: &BTreeSet<String>,
+    mut visit: impl FnMut(u64) -> Result,
+) -> Result {
     let mut above = 0;
     loop {
-        let own = varying.iter().map(key).filter(|&it| it > above).min().unwrap_or(u64::MAX);
+        let own = names.iter().map(|name| key(name)).filter(|&it| it > above).min().unwrap_or(u64::MAX);
         above = comm.allreduce_one(own, Operation::Min)?;
         if above == u64::MAX {
             return Ok(());
         }
-        varying.extend(names.iter().filter(|name| key(name) == above).cloned());
+        visit(above)?;
     }
+}
+
+/// Those of the arrays that have `changed` in this interval which no check has seen changing, on any rank. All ranks call it.
+pub fn untried(
+    comm: &Communicator,
+    lessons: &Lessons,
+    mut changed: BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let tried = &lessons.exercised | &lessons.varying;
+    changed.retain(|name| !tried.contains(name));
+    for_each_key(comm, &changed.clone(), |wanted| {
+        if first_rank(comm, tried.iter().any(|name| key(name) == wanted))?.is_some() {
+            changed.retain(|name| key(name) != wanted);
+        }
+        Ok(())
+    })?;
+    Ok(changed)
 }
 
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.
@@ -70,7 +94,11 @@ pub fn reach(
     names: &BTreeSet<String>,
     is_race: bool,
 ) -> Result<(Verdict, Option<String>)> {
-    share_varying(comm, &mut lessons.varying, names)?;
+    // An array that varies on one rank may be the same on another by chance.
+    for_each_key(comm, &lessons.varying.clone(), |varying| {
+        lessons.varying.extend(names.iter().filter(|name| key(name) == varying).cloned());
+        Ok(())
+    })?;
     let mut any = [is_race, lessons.is_erratic, lessons.has_warned].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let is_race;

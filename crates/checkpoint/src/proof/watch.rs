@@ -9,7 +9,7 @@ use shoal::link;
 
 use super::counters::{self, Find};
 use super::limits::{AGREEING_PASSES, COARSE_TICK, LONGEST_SHAKE, READY_POLL, READY_WAIT, SHAKEN_CALLS};
-use super::record::{Moment, Rehearsal};
+use super::record::{Lessons, Moment, Rehearsal};
 use super::verdict::is_repeat_due;
 use super::{Proof, Stage};
 use crate::draw_id;
@@ -37,8 +37,10 @@ pub fn note_race() {
 }
 
 /// Whether this rank may do its work in another order each time.
-pub(super) fn is_race() -> bool {
-    HAS_RACED.load(Relaxed) || !shoal_os::process::program_threads().is_ok_and(|threads| threads == 1)
+pub(super) fn is_race(lessons: &Lessons) -> bool {
+    lessons.is_unsteady
+        || HAS_RACED.load(Relaxed)
+        || !shoal_os::process::program_threads().is_ok_and(|threads| threads == 1)
 }
 
 impl Proof<'_> {
@@ -60,7 +62,7 @@ impl Proof<'_> {
         // A counter that has changed by the first call is counted up before the step's work, so there is nothing to see yet.
         changed.retain(|it| it.changes.is_power_of_two() && self.calls > 1);
         if !changed.is_empty() && is_quiet() {
-            self.record(Moment::Call(changed), find)?;
+            self.record(Moment::Call(changed), find);
         }
         if let (Stage::Recording { has_enough: true }, Some(Rehearsal::Short(_))) =
             (&self.stage, self.rehearsal)
@@ -84,15 +86,15 @@ impl Proof<'_> {
         if !was_ready {
             let changed = counters::read(&mut self.counters, find);
             if let Stage::Checking(check) = &mut self.stage
-                && let Some(place) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet())
+                && let Some(pairing) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet())
             {
-                check.compare(place, self.arrays.digests(find));
+                check.compare(pairing, self.arrays.digests(find));
             }
             self.get_ready_if_done()?;
         }
         let (Stage::Checking(check), Some(_)) = (&self.stage, &self.readiness) else { return Ok(()) };
         // Starting again here repeats no more than the fault has. The verdict waits until the ranks meet.
-        if !is_repeat_due(check, &self.lessons, is_race()) {
+        if !is_repeat_due(check, &self.lessons, is_race(&self.lessons)) {
             set(is_shaken);
         } else if self.are_all_ready(!was_ready)? {
             self.repeat()

@@ -121,7 +121,7 @@ pub fn checkpoint_commit() -> Result {
             let regions = arrays.regions()?;
             check_at_rest()?;
             if !arrays.is_any_in_a_window() {
-                checkpoints.before_commit(&regions)?;
+                checkpoints.before_commit(&regions);
             }
             Ok(checkpoints.commit_regions(&regions)?)
         };
