@@ -70,4 +70,14 @@ An unexpected message that a rank had sent to itself cut short the next burst fr
 | Halos of 256 KiB, 1x16, us | 552 (491 to 557) | **583** (542 to 608) |
 
 Every median of the main job is inside its earlier range, and none of the differences is a gain. Of twelve halo figures, the last row alone is outside.
+That was noise: in ten more alternating runs of that program alone, each the mean of three, it was 564 us (536 to 615) before and 566 us (507 to 610) after.
 `hot.ld` still gathers 170 functions with the same names.
+
+## The crate `program`
+
+`os` was meant as a safe surface on system calls, but much of it rescued the program's output and watched its files. That is now the crate `program`, which only `shoal` and those above it link.
+It was moved after the figures above were taken.
+
+- The ELF reader stays, as `os::elf`, since libfabric's loader needs it. It had called the watchdog of a crash's attempts, and now has a hook for that.
+- The gate stays too. The transport uses it, and it reads nothing of the program's runtimes.
+- Constructors run in the order of linking. The C ABI's still comes first. The other three changed places, and none needs another to have run.
