@@ -70,22 +70,32 @@ impl Keeper<'_> {
 
     /// For a vote or a rebuild that has failed.
     pub fn fail_for(&mut self, error: shoal::Error) -> ! {
-        let shoal::Error::Failure(failure) = &error else {
-            self.fail(Some(Reason::new(Kind::Refusal, error)))
+        let failure = match &error {
+            shoal::Error::Failure(it)
+                if matches!(it.kind, FailureKind::Evicted | FailureKind::NoMajority) =>
+            {
+                it
+            }
+            _ => {
+                let cause = self.cause.as_ref().map(|it| format!(", after: {}", it.text)).unwrap_or_default();
+                self.fail(Some(Reason::new(Kind::Refusal, format!("{}: {error}{cause}", caller()))))
+            }
         };
-        if !matches!(failure.kind, FailureKind::Evicted | FailureKind::NoMajority) {
-            self.fail(Some(Reason::new(Kind::Refusal, error)))
-        }
         // The files of a rank that is out of the job may be another's by now.
         self.post.kill_model();
         self.orphans.iter().for_each(|orphans| orphans.kill());
         if failure.kind == FailureKind::NoMajority {
             (self.hooks.finish_saving)();
         }
-        let headline = format!("rank {}: MPIX_Run_resilient: {failure}", self.comm.rank());
+        let headline = format!("rank {}: {}: {failure}", self.comm.rank(), caller());
         self.comm
             .job()
             .complain_as_outcast(&shoal::raw::Complaint { headline: &headline, failure: Some(failure) });
         self.comm.job().exit_left_out(failure, SURVIVOR_STATUS)
     }
+}
+
+/// What the keepers' errors are laid at.
+fn caller() -> &'static str {
+    if crate::restarts().is_some() { "restarting" } else { "MPIX_Run_resilient" }
 }

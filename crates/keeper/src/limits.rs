@@ -17,6 +17,9 @@ pub const KILLING_TIME: Duration = Duration::from_millis(200);
 pub const NEWCOMER_POLL: Duration = Duration::from_millis(20);
 pub const REBUILD_PERIOD: Duration = Duration::from_secs(5);
 
+/// How often the keepers say that they still wait for a quorum.
+pub const NOTICE_PERIOD: Duration = Duration::from_secs(60);
+
 /// How long a model that has begun to end may take, before its keeper votes without its status. It may be writing a core.
 pub const ENDING_TIME: Duration = Duration::from_secs(6);
 

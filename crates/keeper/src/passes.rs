@@ -69,7 +69,7 @@ pub struct Keeper<'job> {
     /// Whether this is a spare that has yet to start a model.
     is_new: bool,
     /// Why the last pass has ended, as far as is known here.
-    cause: Option<Reason>,
+    pub cause: Option<Reason>,
     /// The count of commits when this pass began.
     commits: u64,
     /// When the passes have begun to be futile.
@@ -286,13 +286,13 @@ impl<'job> Keeper<'job> {
 
 /// Tells the spares what the others know, and all why the last pass has ended.
 fn meet(comm: &Communicator, history: &mut History, cause: &mut Option<Reason>) -> Result {
-    let [least, most] = {
-        let mut bounds = [!history.passes, history.passes];
-        comm.allreduce(shoal::InPlace, &mut bounds, shoal::Operation::Max)?;
-        [!bounds[0], bounds[1]]
-    };
+    // A meeting may have ended well for only some.
+    let knowledge = history.passes + u64::from(history.births.is_some());
+    let mut bounds = [!knowledge, knowledge];
+    comm.allreduce(shoal::InPlace, &mut bounds, shoal::Operation::Max)?;
+    let [least, most] = [!bounds[0], bounds[1]];
     if least < most {
-        let veteran = sharing::heaviest(comm, (history.passes == most).into())?.expect("one has the most");
+        let veteran = sharing::heaviest(comm, (knowledge == most).into())?.expect("one has the most");
         *history = sharing::broadcast(comm, history, veteran)?;
     }
     if history.births.is_none() {

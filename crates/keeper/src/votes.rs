@@ -8,7 +8,7 @@ use shoal::progress::report;
 use shoal::{Communicator, Failure, FailureKind};
 
 use crate::Hooks;
-use crate::limits::{NEWCOMER_POLL, REBUILD_PERIOD};
+use crate::limits::{NEWCOMER_POLL, NOTICE_PERIOD, REBUILD_PERIOD};
 
 /// The bits of a vote's flags.
 const BITS: u32 = u32::BITS.ilog2();
@@ -73,11 +73,11 @@ impl<'job> Voter<'_, 'job> {
             {
                 thread::sleep(NEWCOMER_POLL);
             }
-            if comm.vacancies() == vacancies && !std::mem::replace(&mut has_announced, true) {
-                let failed = comm.failed();
-                if (0..comm.rank()).all(|rank| failed.contains(&rank)) {
-                    report("too few spares are left; waiting for more to join, until SHOAL_OUTAGE_DEADLINE");
-                }
+            if comm.vacancies() == vacancies
+                && !std::mem::replace(&mut has_announced, true)
+                && comm.is_first_heard()
+            {
+                report("too few spares are left; waiting for more to join, until SHOAL_OUTAGE_DEADLINE");
             }
         }
     }
@@ -90,12 +90,17 @@ impl<'job> Voter<'_, 'job> {
 
     /// Repeats a vote until the network is back. The library ends the attempts at `SHOAL_OUTAGE_DEADLINE`, with another error.
     fn through_outages<T>(self, call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
+        let mut next_notice = Instant::now();
         loop {
-            match call() {
-                Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::NoQuorum => {
-                    (self.hooks.start_saving)()
-                }
+            let outage = match call() {
+                Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::NoQuorum => failure,
                 result => return result,
+            };
+            (self.hooks.start_saving)();
+            if next_notice <= Instant::now() && self.comm.is_first_heard() {
+                let fault = self.comm.lost_member("the pass").unwrap_or(outage);
+                report(&format!("waiting for a quorum, until SHOAL_OUTAGE_DEADLINE, after: {fault}"));
+                next_notice = Instant::now() + NOTICE_PERIOD;
             }
         }
     }

@@ -82,6 +82,23 @@ fn a_lost_keeper_needs_a_spare() {
 }
 
 #[test]
+fn keepers_that_lack_a_quorum_say_so_and_go_on_when_it_is_back() {
+    let faults = "--fault pause:node=0,1@0ms --fault resume:node=0,1@25s";
+    let run = kept(&Site::new(), "READS=some").options(faults).run();
+    assert!(run.status.success() && run.stderr.matches("waiting for a quorum").count() == 1, "{run}");
+}
+
+/// Only the model sends enough to find that out.
+#[test]
+fn a_node_that_only_short_packets_reach_is_replaced() {
+    let job = Program::build("examples/tidal")
+        .job("--steps 3000 --pace 1000 --survive --checkpoint-every 200")
+        .layout("4x1");
+    let run = job.clone().options("--spares 1 --fault blackhole:node=2:large@500ms").run();
+    assert!(run.status.success() && run.value("digest") == job.run().value("digest"), "{run}");
+}
+
+#[test]
 fn a_crash_is_outlived_under_any_launcher_and_under_none() {
     let job = |site: &Site| site.job("HARM=segv", &Program::test("kept"), "");
     assert_recovers(&job(&Site::new()).run_under_hydra(3), "going on from");

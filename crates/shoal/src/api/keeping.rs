@@ -30,6 +30,13 @@ impl<'job> Communicator<'job> {
             .with(|engine| engine.check_members(comm, call).and(engine.check_none_silent(comm, call)).err())
     }
 
+    /// Whether every member before this one has failed or is silent.
+    pub fn is_first_heard(&self) -> bool {
+        let failed = self.failed();
+        let mut earlier = (0..self.rank()).filter(|rank| !failed.contains(rank));
+        self.job.runtime.with(|engine| earlier.all(|rank| engine.is_silent(self.raw.group().process(rank))))
+    }
+
     /// Has some thread call `ring` while it is closed or has a [lost member](Self::lost_member), so that the caller may sleep
     /// outside the library. That must not call the library. It replaces the one before, for any communicator.
     pub fn ring_at_trouble(&self, ring: impl Fn() + Send + 'static) {
