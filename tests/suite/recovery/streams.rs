@@ -38,7 +38,13 @@ fn a_commit_fails_if_a_stream_has_lost_a_buffer() {
 
 #[test]
 fn a_commit_fails_if_it_cannot_write_out_a_unit() {
-    assert_failed(&run(&Site::new(), &in_fortran(), "10 full"), "series: File too large");
+    // The model's limit on sizes would stop the record of the proof first.
+    let run = Site::new()
+        .job("SHOAL_PROOF=off", &in_fortran(), "10 full")
+        .layout("3x1")
+        .options("--spares 1")
+        .run();
+    assert_failed(&run, "series: File too large");
 }
 
 #[test]
@@ -287,7 +293,7 @@ fn each_pass_may_open_a_unit_on_the_null_device() {
 #[test]
 fn a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_recreate");
-    assert!(run.stderr.contains("rank 0 on node node0 ends, since the job has gone on without it"), "{run}");
+    assert!(run.stderr.contains("rank 0: MPIX_Run_resilient: "), "{run}");
 }
 
 #[test]

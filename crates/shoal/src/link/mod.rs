@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use shoal_os::descriptor::{Checked, await_input};
 
 pub(crate) use self::doom::listen_for_faults;
-pub use self::doom::{GRACE, doom, ring_alarm, stop_if_doomed};
+pub use self::doom::{GRACE, doom, is_doomed, ring_alarm, stop_if_doomed};
 use self::page::{Welcome, Word};
 pub use self::record::Record;
 use crate::init::descriptors::{receive_with_files, send_with_files};
@@ -205,6 +205,8 @@ pub(crate) fn finish() {
             await_kill()
         }
         IS_RESTARTABLE.store(false, Relaxed);
+    }
+    if is_kept() {
         shoal_os::gate::remove();
     }
 }
@@ -232,7 +234,7 @@ pub fn start_again(why: &str) -> ! {
 /// A model also dies with its keeper.
 fn await_kill() -> ! {
     assert!(is_kept(), "only a kept model can start again");
-    shoal_os::exit::wait_for_the_end()
+    shoal_program::exit::wait_for_the_end()
 }
 
 /// A program that has replaced the socket cannot be heard, and so must not wait for its keeper.

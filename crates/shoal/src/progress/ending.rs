@@ -17,12 +17,12 @@ use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
 use rustix::process::Signal;
 use shoal_engine::Membership;
-use shoal_os::exit;
 use shoal_os::gate::Lapse;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::pmi1::{Loss, Status, StatusChannel};
 use shoal_pmi::{Bootstrap, STORE_PREFIX};
+use shoal_program::exit;
 use shoal_wire::Process;
 
 use super::limits::{
@@ -188,7 +188,7 @@ pub fn pass_on(ending: ExitStatus) -> ! {
     };
     tell_of_ending(128 + signal as u8);
     await_slower_ranks();
-    shoal_os::relay::die_of(signal)
+    shoal_program::relay::die_of(signal)
 }
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
@@ -263,11 +263,14 @@ pub fn set_errors_fatal(are_fatal: bool) {
 /// A restartable model that has asked for error codes is to get one at a fault, before its keeper ends it.
 pub(crate) fn listen_if_codes_are_wanted() {
     if link::is_restartable() && !are_errors_fatal() {
-        link::listen_for_faults(|| {
-            if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
-                runtime.with(|engine| engine.revoke_all());
-            }
-        });
+        link::listen_for_faults();
+    }
+}
+
+/// Revokes every communicator that this process shares with another.
+pub(crate) fn revoke_all() {
+    if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
+        runtime.with(|engine| engine.revoke_all());
     }
 }
 

@@ -169,8 +169,8 @@ impl Job {
 
     /// Fails if this process has taken its lack of an input for the job's. The program may then have gone on with its defaults.
     pub fn check_no_input_missed(&self) -> std::result::Result<(), &'static str> {
-        if self.replaces_rank_0 && shoal_os::missing_input::has_been_read() {
-            return Err(shoal_os::missing_input::COMPLAINT);
+        if self.replaces_rank_0 && shoal_program::missing_input::has_been_read() {
+            return Err(shoal_program::missing_input::COMPLAINT);
         }
         Ok(())
     }
@@ -377,7 +377,7 @@ impl Job {
         last_line::release();
         crate::progress::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
-        result.inspect(|()| super::rollback::run_last_work())
+        result.inspect(|()| super::passes::run_last_work())
     }
 
     /// Warns of what the program has left unfinished, once finalizing has succeeded.
