@@ -24,12 +24,6 @@ static void signal_after(int number, struct timespec delay) {
     timer_settime(timer, 0, &(struct itimerspec){.it_value = delay}, NULL);
 }
 
-/* Under `shoal run` a node is a process group. */
-static void strike_node(int number) {
-    signal_after(SIGKILL, (struct timespec){.tv_sec = 12});
-    kill(0, number == SIGALRM ? SIGKILL : SIGSTOP);
-}
-
 static char due_occasion;
 
 /* Returns false if the storm is over. */
@@ -44,23 +38,23 @@ static bool enter_in_tally(void) {
     return is_entered;
 }
 
-/* It counts only now, since another crash may end this model before its time has come. */
-static void strike_rank(int number) {
-    if (number && enter_in_tally())
+/* It counts only now, since another crash may end this model before its time has come. Under `shoal run` a node is a process group. */
+static void strike(int number) {
+    if (!number || !enter_in_tally())
+        return;
+    if (!getenv("NODE_RANKS"))
         kill(getppid(), SIGKILL), raise(SIGKILL);
+    signal_after(SIGKILL, (struct timespec){.tv_sec = 12});
+    kill(0, due_occasion == 'p' ? SIGSTOP : SIGKILL);
 }
 
 static void crash_soon(char occasion) {
-    bool takes_node = getenv("NODE_RANKS");
-    if (due_occasion || (takes_node && getppid() != getpgrp()))
+    if (due_occasion || (getenv("NODE_RANKS") && getppid() != getpgrp()))
         return;
     due_occasion = occasion;
-    if (takes_node && !enter_in_tally())
-        return;
-    int number = due_occasion == 'p' ? SIGVTALRM : SIGALRM;
-    signal(number, takes_node ? strike_node : strike_rank);
+    signal(SIGALRM, strike);
     /* From 10 us to 40 ms, with each doubling as likely. */
-    signal_after(number, (struct timespec){.tv_nsec = (10000L + draw(10000)) << draw(12)});
+    signal_after(SIGALRM, (struct timespec){.tv_nsec = (10000L + draw(10000)) << draw(12)});
 }
 
 /* Whether this is the one of so many ranks or nodes. */
@@ -87,8 +81,8 @@ int MPIX_Checkpoint_commit(void) {
 }
 
 int MPIX_Run_resilient(MPIX_Resilient_function *model, void *context) {
-    /* Among single ranks, a third of the recoveries are hit. */
-    if (is_replacement() && (getenv("NODE_RANKS") ? draw(3) == 0 : is_picked(3)))
+    /* A third of the recoveries are hit. */
+    if (is_replacement() && is_picked(3))
         crash_soon('r');
     return PMPIX_Run_resilient(model, context);
 }
