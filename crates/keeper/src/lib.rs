@@ -75,6 +75,9 @@ pub fn keep(world: Option<Communicator>, hooks: Hooks) -> ! {
     let job = (!is_late).then(|| shoal::init().unwrap_or_else(|error| refuse(&error)));
     let world = world.or_else(|| Some(job.as_ref()?.world())).expect("it has one or the other");
     set_errors_fatal(false);
+    if is_late {
+        shoal::progress::ending::tell_of_keeping();
+    }
     match passes::Keeper::new(world, hooks, is_late) {
         Ok(keeper) => keeper.run(),
         Err(error) => refuse(&error),

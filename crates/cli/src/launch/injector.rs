@@ -23,12 +23,20 @@ pub struct Injector<'job> {
     schedule: Vec<(Instant, &'job Fault)>,
     /// Restarts that have been ordered and not yet reported.
     restarts_due: usize,
+    has_model_started: bool,
 }
 
 impl<'job> Injector<'job> {
     pub fn new(job: &'job Job, emulated_network: Option<EmulatedNetwork>) -> Self {
         let dormant = job.faults.iter().filter(|fault| concerns(&fault.action, &job.site)).collect();
-        Self { site: &job.site, emulated_network, dormant, schedule: Vec::new(), restarts_due: 0 }
+        Self {
+            site: &job.site,
+            emulated_network,
+            dormant,
+            schedule: Vec::new(),
+            restarts_due: 0,
+            has_model_started: false,
+        }
     }
 
     pub fn start_clock(&mut self, origin: Origin) {
@@ -36,6 +44,19 @@ impl<'job> Injector<'job> {
         let woken = self.dormant.extract_if(.., |fault| fault.origin == origin);
         self.schedule.extend(woken.map(|fault| (now + fault.delay, fault)));
         self.schedule.sort_by_key(|&(time, _)| time);
+    }
+
+    /// For ranks that become keepers after their start-up. The times of faults count from that of the first model.
+    pub fn await_models_start(&mut self) {
+        let early = self
+            .schedule
+            .extract_if(.., |(_, fault)| fault.origin == Origin::Startup && !self.has_model_started);
+        self.dormant.extend(early.map(|(_, fault)| fault));
+    }
+
+    pub fn note_models_start(&mut self) {
+        self.has_model_started = true;
+        self.start_clock(Origin::Startup);
     }
 
     pub fn next_due(&self) -> Option<Instant> {

@@ -530,7 +530,8 @@ impl<'job> Supervisor<'job> {
         let ledger = &mut self.rank_table.ledger;
         match statement {
             Statement::Joined(process) => ledger.note_joining(rank, process),
-            Statement::Started => self.injector.start_clock(Origin::Startup),
+            Statement::Started => self.injector.note_models_start(),
+            Statement::Keeping => self.injector.await_models_start(),
             Statement::IgnoredRequest => _ = self.heedless_spares.insert(rank, Instant::now()),
             Statement::Crashing(status)
                 if self.has_started && self.curfew.is_none() && self.request_to_end.is_none() =>

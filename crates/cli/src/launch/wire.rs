@@ -132,6 +132,8 @@ pub enum Statement {
     FailedFinalize,
     /// Its start-up is over.
     Started,
+    /// It has since become a keeper, whose model has yet to start.
+    Keeping,
     Aborted {
         code: i32,
         /// Given only by the rank that has begun the abort, and only if it was sure to be a member.

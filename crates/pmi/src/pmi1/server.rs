@@ -32,6 +32,8 @@ pub enum Action {
     Joined(usize),
     /// [`Status::Started`](super::Status::Started).
     Started,
+    /// [`Status::Keeping`](super::Status::Keeping).
+    Keeping,
     /// [`Status::Finished`](super::Status::Finished).
     Excuse(Vec<Range<usize>>),
     /// [`Status::Failed`](super::Status::Failed).
@@ -128,6 +130,7 @@ impl Server {
             "withdraw" => return Some(Action::Withdraw),
             "calling" => return Some(Action::Calling),
             "starting" => return Some(Action::Starting),
+            "keeping" => return Some(Action::Keeping),
             "started" => return Some(Action::Started),
             "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
             "excuse" => {

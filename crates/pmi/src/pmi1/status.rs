@@ -19,6 +19,8 @@ pub enum Status<'a> {
     Starting,
     /// It waits for no other rank's start-up any more.
     Started,
+    /// It has become a keeper after its own start-up, and will tell of its model's.
+    Keeping,
     /// It has joined the job with this number, which for a newcomer is not its launcher's.
     Joined(usize),
     /// `MPI_Finalize` has succeeded, in a job that did without these processes.
@@ -83,6 +85,7 @@ impl StatusChannel {
         match status {
             Status::Calling => self.0.notify("calling"),
             Status::Starting => self.0.notify("starting"),
+            Status::Keeping => self.0.notify("keeping"),
             Status::Started => self.0.notify("started"),
             Status::Joined(process) => self.0.notify(&format!("joined process={process}")),
             Status::Finished([]) => self.0.notify("excuse"),

@@ -113,6 +113,11 @@ pub(crate) fn tell_of_end_of_start() {
     }
 }
 
+/// For a process that becomes a keeper after its start-up.
+pub fn tell_of_keeping() {
+    tell(Status::Keeping);
+}
+
 /// For a keeper whose model has started. The times of injected faults count from the first such word.
 pub fn tell_of_models_start() {
     tell(Status::Started);

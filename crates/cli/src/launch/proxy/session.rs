@@ -183,6 +183,7 @@ impl Session {
                     requests.push(Request::Note(Statement::Recovered(processes)))
                 }
                 Action::IgnoredRequest => requests.push(Request::Note(Statement::IgnoredRequest)),
+                Action::Keeping => requests.push(Request::Note(Statement::Keeping)),
                 Action::Started => requests.push(Request::Note(Statement::Started)),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
                 Action::Recovered(processes) => self.recovered.get_or_insert_default().extend(processes),

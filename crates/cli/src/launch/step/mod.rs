@@ -206,7 +206,9 @@ impl Step {
                 ledger.note_finish(rank);
                 ledger.excuse(&excused);
             }
-            Record::Said(Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_)) => {}
+            Record::Said(
+                Statement::Keeping | Statement::IgnoredRequest | Statement::Failed(_) | Statement::LeftOut(_),
+            ) => {}
             Record::Said(Statement::Recovered(processes)) => ledger.note_recovery(&processes),
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {
