@@ -71,6 +71,8 @@
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
+- [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
+- [finding-tests](finding-tests.md): how tests are named and marked, and the builds for contributors.
 - [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
 - [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
 
