@@ -8,6 +8,7 @@ use shoal::{Backlog, Communicator, InPlace, Operation, link};
 use shoal_os::Region;
 
 use crate::arrays::{Array, Arrays};
+use crate::code::Code;
 use crate::disk::run_name;
 use crate::error::{Result, fail};
 use crate::image::Label;
@@ -39,6 +40,7 @@ pub struct Checkpoints<'job> {
     pub(crate) memory: Memory<'job>,
     pub(crate) saver: Option<Saver>,
     pub(crate) arrays: Arrays,
+    pub(crate) code: Code,
     pub(crate) proof: Option<Proof<'job>>,
     /// How many messages this rank has sent for the loop's own start.
     own_messages: i64,
@@ -61,6 +63,7 @@ impl<'job> Checkpoints<'job> {
             memory: Memory::open()?,
             saver: Saver::new(&settings, run)?,
             arrays: Arrays::default(),
+            code: Code::open()?,
             proof: None,
             own_messages: 0,
             rack: settings.rack_or_switches(),
@@ -92,12 +95,13 @@ impl<'job> Checkpoints<'job> {
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         link::stop_if_doomed();
         self.check_names(regions)?;
+        self.code.check_libraries_once_more()?;
         link::end_setup(self.latest.number > 0);
         let files = self.sync_output()?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
-        self.prove(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
+        self.hear_proof(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
         let label = Label { number: self.latest.number + 1, ..self.latest };
         if let Some(saver) = &mut self.saver {
             saver.plan(&self.comm, label)?;
@@ -150,17 +154,12 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Prints the `notice` of the first rank that has one. All ranks call it.
-    pub fn announce_first(&self, notice: Option<String>) -> Result {
+    fn announce_first(&self, notice: Option<String>) -> Result {
         let is_first = first_rank(&self.comm, notice.is_some())? == Some(self.comm.rank());
         if let Some(notice) = notice.filter(|_| is_first) {
             announce(format_args!("{notice}"));
         }
         Ok(())
-    }
-
-    /// The number of the checkpoint that was last committed or restored, or else 0.
-    pub fn latest_number(&self) -> u64 {
-        self.latest.number
     }
 
     /// The name of the folder in which this job writes its checkpoints.
@@ -237,7 +236,7 @@ impl<'job> Checkpoints<'job> {
         self.check_all_restored()?;
         self.sync_output()?;
         self.confirm(Occasion::End)?;
-        self.prove(Proof::meet_at_end)?;
+        self.hear_proof(Proof::meet_at_end)?;
         let image = self.memory.image(self.latest.number, self.comm.rank());
         self.saver.as_mut().map_or(Ok(()), |saver| saver.end_pass(&self.comm, self.latest, image))
     }
@@ -246,6 +245,8 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         let sent = self.comm.backlog().sent;
         let confirmed = self.meet()?;
+        self.code.meet(&self.comm)?;
+        self.code.check_libraries()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= confirmed);
         let of_confirmed = self.memory.images().iter().find(|image| image.number() == confirmed);
         let lost_pass = of_confirmed.map_or(0, |image| image.header.label.pass);

@@ -8,6 +8,9 @@ pub(crate) mod restores;
 pub(crate) mod watch;
 pub(crate) mod young_windows;
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -59,9 +62,9 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
     let world = Communicator::world_of(init::get()?);
     shoal_checkpoint::enter_loop(&world).map_err(|error| Error::new(ERR_OTHER, error))?;
-    let mut code = SUCCESS;
-    // SAFETY: the program gave this function for this argument.
     let outcome = run_pass(&world, || {
+        let mut code = SUCCESS;
+        // SAFETY: the program gave this function for this argument.
         contain::<Pass>(&mut || code = unsafe { function(context) });
         code
     });
@@ -73,6 +76,7 @@ fn run_pass(world: &Communicator<'static>, model: impl FnOnce() -> std::ffi::c_i
     let mut checkpoints = Checkpoints::begin(world)?;
     *lock(&PASS) = Some(Pass { arrays: Protected::at_start(&mut checkpoints), checkpoints });
     IS_IN_PASS.store(true, Ordering::Relaxed);
+    restores::note_older_windows();
     let code = model();
     IS_IN_PASS.store(false, Ordering::Relaxed);
     if code != SUCCESS {
@@ -140,6 +144,15 @@ fn check_at_rest() -> Result {
         );
     }
     io::check_written()
+}
+
+pub fn checkpoint_depend_on(filename: Text) -> Result {
+    let file = PathBuf::from(OsString::from_vec(filename.bytes()?));
+    in_pass(|checkpoints, _| {
+        checkpoints
+            .depend_on(&file)
+            .map_err(|error| Error::from(error).made_fatal("the other ranks would go on"))
+    })
 }
 
 pub fn checkpoint_wait() -> Result {
