@@ -3,16 +3,17 @@
  *
  * A leg is one nonblocking transpose with 500 steps beside it; a step is a stencil, a halo and an allreduce. Each round times
  * about SECONDS of legs without a commit, and then as many with one. `cost` is the difference, as a share of 10 s.
- * With ROUNDS=0 it commits once, and steps until a fault has come. `recovery` is the time since the last step before that. */
+ * With ROUNDS=0 it commits once, and steps until a fault has come. It then prints when it could step again, by the clock on which `shoal run` reports its faults. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 enum { STEPS = 500, SIDE = 160, SWEEPS = 6, HALO_WORDS = 512 };
 
 static int rank, size, state_bytes, block_bytes, rounds;
-static double seconds, level[2][SIDE][SIDE], last_step_s;
+static double seconds, level[2][SIDE][SIDE];
 static char *state, *outgoing, *incoming;
 
 static double slowest(double own) {
@@ -36,7 +37,6 @@ static double time_legs(int legs) {
             MPI_Sendrecv_replace(level, HALO_WORDS, MPI_DOUBLE, (rank + 1) % size, 0,
                                  (rank + size - 1) % size, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
             slowest(level[0][1][1]);
-            last_step_s = MPI_Wtime();
         }
         MPI_Wait(&transpose, MPI_STATUS_IGNORE);
     }
@@ -51,11 +51,13 @@ static void time_recovery(void) {
         for (;;)
             time_legs(1);
     }
-    double took_s = slowest(last_step_s ? MPI_Wtime() - last_step_s : 0);
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    double back_s = slowest(now.tv_sec + 1e-9 * now.tv_nsec);
     if (state[0] != 1 + rank % 100 || memcmp(state, state + 1, state_bytes - 1) != 0)
         MPI_Abort(MPI_COMM_WORLD, 1);
     if (rank == 0)
-        printf("recovery seconds=%.3f\n", took_s);
+        printf("stepping again at %.6f\n", back_s);
 }
 
 static void time_commits(void) {
