@@ -8,6 +8,8 @@
  *   publishes  the same, but it never seeks, and adds a line only after each confirmed commit
  *   maps       rank 0 makes it anew and maps it, and the loop stores its lines there
  *   clears     all ranks remove whatever `out` has. The loop adds its lines by MPI's own calls
+ *   deletes, resizes, reopens   rank 0 empties it by MPI's own calls, or removes it, and writes a header by MPI
+ *   shares, slices   the ranks write `out/grid` together, in turn or each at its own place
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
  * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
@@ -36,7 +38,7 @@ static void check_input(void) {
 }
 
 static int model(void *context) {
-    long step = 0, length = does("heads") || does("appends") || does("keeps") ? strlen("head\n") : 0;
+    long step = 0, length = strstr("heads appends keeps deletes resizes reopens", habit) ? strlen("head\n") : 0;
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
     MPIX_Checkpoint_protect("length", &length, 1, MPI_LONG);
     if (does("derives")) check_input();
@@ -70,6 +72,24 @@ static int model(void *context) {
     return context ? MPI_ERR_ARG : MPI_SUCCESS;
 }
 
+static void head_by_mpi(void) {
+    MPI_File file;
+    if (does("deletes")) MPI_File_delete(SERIES, MPI_INFO_NULL);
+    if (does("reopens")) remove(SERIES);
+    int mode = MPI_MODE_CREATE | MPI_MODE_WRONLY | (does("resizes") ? 0 : MPI_MODE_EXCL);
+    CHECK(!MPI_File_open(MPI_COMM_SELF, SERIES, mode, MPI_INFO_NULL, &file), "it cannot be opened");
+    if (does("resizes")) MPI_File_set_size(file, 0);
+    MPI_File_write(file, "head\n", 5, MPI_CHAR, MPI_STATUS_IGNORE), MPI_File_close(&file);
+}
+
+static void write_grid(void) {
+    for (int turn = 0; turn < size; turn++, MPI_Barrier(WORLD)) {
+        if (turn != rank) continue;
+        FILE *grid = fopen("out/grid", rank == 0 ? "w" : does("shares") ? "a" : "r+");
+        fseek(grid, rank, SEEK_SET), fputc('a' + rank, grid), fclose(grid);
+    }
+}
+
 int main(int argc, char **argv) {
     char name[32];
     habit = argv[1];
@@ -99,6 +119,8 @@ int main(int argc, char **argv) {
         CHECK(!ftruncate(file, bytes) && (mapped = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) != MAP_FAILED, "%m");
         memset(mapped, ' ', bytes);
     }
+    if (rank == 0 && strstr("deletes resizes reopens", habit)) head_by_mpi();
+    if (does("shares") || does("slices")) write_grid();
     if (rank == 0 && does("derives")) {
         FILE *input = fopen("input", "w");
         fputs(getenv("INPUT"), input), fclose(input), check_input();

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use shoal::link::shelf;
 use shoal::{Communicator, InPlace, Operation};
@@ -37,7 +38,8 @@ impl Checkpoints<'_> {
         let manifest: Option<Manifest> = self.memory.image(self.latest.number, comm.rank()).map(|image| {
             image.array(MANIFEST).and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
         });
-        let mut standings = BTreeMap::from_iter(questions(comm, &setup)?.into_iter().map(|key| (key, 0)));
+        let questions = Vec::from_iter(setup.questions().iter().map(|name| key(name)));
+        let mut standings = BTreeMap::from_iter(gather(comm, &questions)?.into_iter().map(|key| (key, 0)));
         if !standings.is_empty() {
             for (name, standing) in
                 setup.standings(manifest.as_ref(), last_stamps().map_err(of_system)?.as_ref())
@@ -49,11 +51,15 @@ impl Checkpoints<'_> {
             standings.values_mut().zip(greatest).for_each(|(own, greatest)| *own = greatest);
         }
         let standing = |name: &OsStr| {
-            let all = [Standing::Unknown, Standing::SetUp, Standing::Output];
+            let all = [Standing::Unknown, Standing::Inherited, Standing::SetUp, Standing::Output];
             all[usize::from(standings.get(&key(name)).copied().unwrap_or(0))]
         };
+        let is_output = |name: &OsStr| manifest.is_some() && standing(name) == Standing::Output;
+        let joint =
+            if standings.is_empty() { BTreeSet::new() } else { differing(comm, setup.digests(is_output))? };
+        let is_joint = |path: &Path| joint.contains(&key(path.as_os_str()));
         let since = comm.allreduce_one(shoal_program::files::start::since(), Operation::Min)?;
-        setup.settle(standing, manifest.as_ref(), since).map_err(of_system)?;
+        setup.settle(standing, is_joint, manifest.as_ref(), since).map_err(of_system)?;
         // No rank may look at a file while another still changes it, either as it settles or in its pass.
         comm.barrier()?;
         let stamps = setup.begin_loop(standing, manifest).map_err(of_system)?;
@@ -62,16 +68,23 @@ impl Checkpoints<'_> {
     }
 }
 
-/// The keys of the files that any rank asks about.
-fn questions(comm: &Communicator, setup: &Setup) -> Result<BTreeSet<u64>> {
-    let own = Vec::from_iter(setup.questions().iter().map(|name| key(name)));
+/// The keys of the files of which two ranks have different digests.
+fn differing(comm: &Communicator, own: Vec<(&Path, u64)>) -> Result<BTreeSet<u64>> {
+    let own = Vec::from_iter(own.into_iter().flat_map(|(path, digest)| [key(path.as_os_str()), digest]));
+    let (all, mut first) = (gather(comm, &own)?, BTreeMap::new());
+    let differing = all.chunks(2).filter(|pair| *first.entry(pair[0]).or_insert(pair[1]) != pair[1]);
+    Ok(differing.map(|pair| pair[0]).collect())
+}
+
+/// The words of all ranks.
+fn gather(comm: &Communicator, own: &[u64]) -> Result<Vec<u64>> {
     let (mut all, mut counts) = (vec![0; comm.allreduce_one(own.len(), Operation::Sum)?], Vec::new());
     if !all.is_empty() {
         counts.resize(comm.size(), 0);
         comm.allgather(&[own.len()], &mut counts)?;
-        comm.allgatherv(&own[..], &mut all, &counts)?;
+        comm.allgatherv(own, &mut all, &counts)?;
     }
-    Ok(all.into_iter().collect())
+    Ok(all)
 }
 
 /// A spare has none, and nor has a keeper whose model was killed as it wrote them.

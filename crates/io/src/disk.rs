@@ -159,6 +159,9 @@ impl Disk {
     }
 
     pub fn set_size(&self, bytes: u64) -> Result {
+        if shoal_program::files::by_mpi::withhold_cut(&self.path, bytes) {
+            return Ok(());
+        }
         self.named("resize", self.file()?.set_len(bytes))
     }
 

@@ -1,5 +1,6 @@
 //! What a keeper tells its model about the files that its [set-up](shoal_program::files::setup) will find.
 
+use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fs, io};
 
@@ -46,7 +47,10 @@ pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
 
 /// Whether the directory of checkpoints has a run that this job might go on from, or be refused for.
 fn may_resume(settings: &Settings) -> bool {
-    let entries = settings.checkpoint_directory.iter().flat_map(fs::read_dir).flatten().flatten();
-    let mut names = entries.map(|entry| entry.file_name().to_string_lossy().into_owned());
-    names.any(|name| name.starts_with("run-") || settings.resume == Resume::Finished)
+    let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+    let runs = settings.checkpoint_directory.iter().map(PathBuf::from).flat_map(entries).filter(|entry| {
+        entry.file_name().to_string_lossy().starts_with("run-") || settings.resume == Resume::Finished
+    });
+    // Each checkpoint is a folder.
+    runs.flat_map(|run| entries(run.path())).any(|entry| entry.path().is_dir())
 }

@@ -8,7 +8,7 @@ use super::checkpoints::{Site, assert_failed};
 
 const HEADLESS: [&str; 8] =
     ["clears", "maps", "empties", "removes", "truncates", "replaces", "removes_folder", "commands"];
-const HEADED: [&str; 4] = ["heads", "appends", "keeps", "publishes"];
+const HEADED: [&str; 7] = ["heads", "appends", "keeps", "publishes", "deletes", "resizes", "reopens"];
 
 fn run(site: &Site, settings: &str, habit: &str, options: &str) -> Run {
     site.job(settings, &Program::test("early_files"), habit).layout("3x1").options(options).run()
@@ -63,8 +63,32 @@ fn a_series_has_one_header_after_a_fault_before_the_first_commit() {
 
 #[test]
 fn a_series_that_was_first_written_after_the_last_commit_is_kept() {
+    for settings in ["AT=7", "AT=7 VICTIM=0 FATE=keeper"] {
+        let site = Site::new();
+        assert_whole(&site, "out/series", "publishes", &run(&site, settings, "publishes", "--spares 1"));
+    }
     let site = Site::new();
-    assert_whole(&site, "out/series", "publishes", &run(&site, "AT=7", "publishes", ""));
+    assert_failed(&run(&site, "AT=7 FATE=abort", "publishes", ""), "MPI_Abort");
+    assert_whole(&site, "out/series", "publishes", &run(&site, "SHOAL_RESUME=on", "publishes", ""));
+}
+
+#[test]
+fn a_file_that_the_ranks_set_up_together_keeps_all_its_parts() {
+    for habit in ["shares", "slices"] {
+        for settings in ["", "AT=3", "VICTIM=0 FATE=keeper", "FATE=abort"] {
+            let site = Site::new();
+            let mut last = run(&site, settings, habit, "--spares 1");
+            if settings == "FATE=abort" {
+                last = run(&site, "SHOAL_RESUME=on", habit, "");
+            }
+            assert_whole(&site, "out/series", habit, &last);
+            assert_eq!(
+                fs::read_to_string(site.path("out/grid")).unwrap(),
+                "abc",
+                "{habit} {settings}: {last}"
+            );
+        }
+    }
 }
 
 #[test]

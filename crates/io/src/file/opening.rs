@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use shoal::raw::{Comm, Purpose};
+use shoal_program::files::by_mpi;
 
 use super::{File, OwnPointer, State};
 use crate::consensus::{Consensus, NOTHING};
@@ -93,7 +94,12 @@ fn open_on_each_rank(
     permissions: u32,
 ) -> Result<(Disk, Metadata, bool)> {
     let (comm, mut is_maker) = (consensus.comm, false);
-    let open = |create| Disk::open(path, Mode { create, ..mode }, permissions | OWNER_ACCESS);
+    let was_removed = if mode.write { by_mpi::take_over(path) } else { Ok(false) };
+    let open = |create| {
+        let was_removed = *was_removed.as_ref().map_err(|cause| Error::of_system(cause, "open", path))?;
+        let exclusive = mode.exclusive && !was_removed;
+        Disk::open(path, Mode { create, exclusive, ..mode }, permissions | OWNER_ACCESS)
+    };
     let mut open_first = || {
         if mode.create {
             comm.await_lease("creating a file")?;

@@ -116,9 +116,7 @@ impl<'a> Name<'a> {
     /// The one spelling of it, whether the file is there or not. A last symbolic link is followed if the call `follows` it.
     pub fn resolved(&self, follows: bool) -> Option<PathBuf> {
         let mut buffer = [0; _];
-        let path = Path::new(OsStr::from_bytes(self.absolute(&mut buffer)?.to_bytes()));
-        let target = if follows { path.canonicalize().ok() } else { None };
-        target.or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
+        resolve(Path::new(OsStr::from_bytes(self.absolute(&mut buffer)?.to_bytes())), follows)
     }
 
     /// It does not allocate. `None` for a path that the call will refuse, or one that is too long once it is absolute.
@@ -140,6 +138,12 @@ impl<'a> Name<'a> {
         buffer.get_mut(length..length + path.len())?.copy_from_slice(path);
         CStr::from_bytes_until_nul(buffer).ok()
     }
+}
+
+/// See [`Name::resolved`]. The path is absolute.
+pub fn resolve(path: &Path, follows: bool) -> Option<PathBuf> {
+    let target = if follows { path.canonicalize().ok() } else { None };
+    target.or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
 }
 
 unsafe fn text<'a>(address: usize) -> &'a CStr {

@@ -12,6 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use crc_fast::CrcAlgorithm;
 use libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use rustix::fs::fstat;
 
@@ -42,7 +43,10 @@ pub struct Drafts {
     /// By the paths of their files.
     pub all: BTreeMap<PathBuf, Draft>,
     /// Names that this process has made. They need no draft.
-    own: Vec<PathBuf>,
+    pub own: Vec<PathBuf>,
+    /// Old files that it has opened for writing [by MPI](super::by_mpi), and one of those that it could not empty.
+    pub opened_by_mpi: Vec<PathBuf>,
+    pub uncut: Option<PathBuf>,
     /// Folders are never removed or moved. The program is only told so.
     hidden_folders: Vec<PathBuf>,
     /// The files that it has opened for writing and not yet written, as Fortran does with all its input.
@@ -64,6 +68,8 @@ impl Drafts {
             folder: tempfile::tempdir_in(parent)?,
             all: BTreeMap::new(),
             own: Vec::new(),
+            opened_by_mpi: Vec::new(),
+            uncut: None,
             hidden_folders: Vec::new(),
             unwritten: BTreeMap::new(),
             lent: Vec::new(),
@@ -202,7 +208,7 @@ impl Drafts {
     }
 
     /// Those of a name that is there, and that this process has not made.
-    fn facts_if_guarded(&self, path: &Path) -> Option<fs::Metadata> {
+    pub fn facts_if_guarded(&self, path: &Path) -> Option<fs::Metadata> {
         let is_exempt = ["/proc", "/sys"].iter().any(|it| path.starts_with(it))
             || path.starts_with(self.folder.path())
             || self.own.iter().any(|own| path.starts_with(own));
@@ -210,7 +216,7 @@ impl Drafts {
     }
 
     /// Returns the draft's path, at which there is nothing yet.
-    fn begin(&mut self, path: &Path, origin: Origin) -> PathBuf {
+    pub fn begin(&mut self, path: &Path, origin: Origin) -> PathBuf {
         self.lent.push(CString::default());
         let draft = self.folder.path().join(self.lent.len().to_string());
         self.all.insert(path.into(), Draft { path: draft.clone(), origin, former_name: None });
@@ -241,6 +247,15 @@ impl Drafts {
 }
 
 impl Draft {
+    /// The same for two drafts if it does not matter which is adopted last.
+    pub fn digest(&self) -> u64 {
+        match self.origin {
+            Origin::Hole(_) => 1,
+            _ => crc_fast::checksum_file(CrcAlgorithm::Crc64Nvme, &self.path.to_string_lossy(), None)
+                .unwrap_or(2),
+        }
+    }
+
     /// Does to the file at `path` what the program has done to the draft. Other ranks may be doing the same.
     pub fn adopt(&self, path: &Path) -> io::Result<()> {
         let Ok(mut draft) = File::open(&self.path) else {

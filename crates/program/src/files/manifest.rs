@@ -21,9 +21,12 @@ pub struct Manifest {
     /// The files that the loop has written, by their [names](name_of), with their lengths.
     pub(super) outputs: BTreeMap<OsString, u64>,
     pub(super) places: Vec<Place>,
+    /// The files that the set-up has written, with the lengths that it has left. A spare or a new job has no stamps of those.
+    pub(super) set_up: BTreeMap<OsString, u64>,
 }
 
-static MANIFEST: Mutex<Manifest> = Mutex::new(Manifest { outputs: BTreeMap::new(), places: Vec::new() });
+static MANIFEST: Mutex<Manifest> =
+    Mutex::new(Manifest { outputs: BTreeMap::new(), places: Vec::new(), set_up: BTreeMap::new() });
 
 pub(super) fn current() -> MutexGuard<'static, Manifest> {
     MANIFEST.lock().expect("nothing panics under it")
@@ -55,7 +58,7 @@ pub(super) fn stamp(path: impl Arg) -> u64 {
 impl Manifest {
     /// Whether a checkpoint can do without it.
     pub fn is_empty(&self) -> bool {
-        self.outputs.is_empty() && self.places.is_empty()
+        self.outputs.is_empty() && self.places.is_empty() && self.set_up.is_empty()
     }
 
     /// The names of the files that the loop has written.

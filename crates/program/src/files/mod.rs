@@ -6,6 +6,7 @@
 //!
 //! After a fault the program starts afresh, and its [`setup`] must not undo any of that.
 
+pub mod by_mpi;
 mod calls;
 mod changes;
 mod cpp;

@@ -6,6 +6,7 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::drafts::{Draft, Drafts, Origin, mend};
@@ -17,10 +18,12 @@ use crate::interception::unseen;
 use crate::open_files::{OpenFile, cannot_write, list_regular};
 
 /// What the ranks know of a file that a set-up has changed. The greatest counts.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Standing {
     /// This job has not touched it.
     Unknown,
+    /// It is as the set-up of the job that this one resumes has left it.
+    Inherited,
     /// It is as an earlier pass's set-up has left it.
     SetUp,
     /// The loop has written it.
@@ -65,14 +68,32 @@ impl Setup {
         let newly_removed =
             removed.map(|it| name_of(it.0)).filter(|name| left.is_some_and(|it| !it.contains_key(name)));
         let outputs = manifest.into_iter().flat_map(Manifest::outputs).cloned().chain(newly_removed);
-        left.into_iter().flatten().map(judge).chain(outputs.map(|name| (name, Standing::Output))).collect()
+        let unchanged = if start::IS_REPEATED.load(Relaxed) { Standing::SetUp } else { Standing::Inherited };
+        let judge_by_length = |(name, &then): (&OsString, &u64)| match HOME.join(name).metadata().ok()?.len()
+        {
+            now if now > then => Some((name.clone(), Standing::Output)),
+            now => (now == then).then(|| (name.clone(), unchanged)),
+        };
+        let lengths = manifest.filter(|_| left.is_none()).into_iter().flat_map(|it| &it.set_up);
+        let judged = left.into_iter().flatten().map(judge).chain(lengths.filter_map(judge_by_length));
+        judged.chain(outputs.map(|name| (name, Standing::Output))).collect()
+    }
+
+    /// Tells what it has made of each file that is not known to be an output, so that ranks can find where they differ.
+    pub fn digests(&self, is_output: impl Fn(&OsStr) -> bool) -> Vec<(&Path, u64)> {
+        let Some(drafts) = &self.drafts else { return Vec::new() };
+        let open = drafts.all.iter().filter(|it| !is_output(&name_of(it.0)));
+        let by_mpi = drafts.opened_by_mpi.iter().map(|path| (&**path, u64::MAX));
+        unseen(|| open.map(|(path, draft)| (&**path, draft.digest())).chain(by_mpi).collect())
     }
 
     /// Adopts the drafts that count, and gives the program's descriptors their files. `manifest` is that of the pass's checkpoint, if
-    /// it has one. `since_ns` is the earliest [`since`](start::since) of any rank.
+    /// it has one. `since_ns` is the earliest [`since`](start::since) of any rank. A file `is_joint` if ranks have different
+    /// [`digests`](Self::digests) of it. Each then has only its own part, so the file stays as it is.
     pub fn settle(
         &self,
         standing: impl Fn(&OsStr) -> Standing,
+        is_joint: impl Fn(&Path) -> bool,
         manifest: Option<&Manifest>,
         since_ns: u64,
     ) -> io::Result<()> {
@@ -82,8 +103,20 @@ impl Setup {
             // What was added or moved once must not be added or moved again.
             let may_be_repeated = draft.origin == Origin::Nothing && draft.former_name.is_none();
             (manifest.is_none() || !is_output(path))
-                && (may_be_repeated || standing(&name_of(first_name)) == Standing::Unknown)
+                && (may_be_repeated || standing(&name_of(first_name)) <= Standing::Inherited)
+                && (!is_joint(path) || standing(&name_of(path)) == Standing::Unknown)
         };
+        if manifest.is_none() {
+            self.check_all_cut()?;
+        }
+        let mut drafts = self.drafts.iter().flat_map(|drafts| &drafts.all);
+        if let Some((path, _)) =
+            drafts.find(|it| it.1.origin == Origin::Copy && is_joint(it.0) && counts(it.0, it.1))
+        {
+            let advice =
+                "several ranks write parts of it before the loop; write it inside the loop, or by MPI";
+            return Err(cannot_write(path, io::Error::other(advice)));
+        }
         unseen(|| {
             if let Some(manifest) = manifest {
                 manifest.check_whole(UNIX_EPOCH + Duration::from_nanos(since_ns))?;
@@ -96,7 +129,17 @@ impl Setup {
         })
     }
 
+    /// For a pass that has no checkpoint. If it is a job's first, an old file is another run's, and had to be emptied after all.
+    fn check_all_cut(&self) -> io::Result<()> {
+        let uncut = self.drafts.as_ref().and_then(|drafts| drafts.uncut.as_ref());
+        uncut.filter(|_| !start::IS_REPEATED.load(Relaxed)).map_or(Ok(()), |path| {
+            let advice = "it was not emptied, since an earlier job's checkpoint might need it; remove either";
+            Err(cannot_write(path, io::Error::other(advice)))
+        })
+    }
+
     pub(super) fn adopt_all(self) -> io::Result<()> {
+        self.check_all_cut()?;
         unseen(|| self.adopt(|_, _| true))
     }
 
@@ -127,7 +170,13 @@ impl Setup {
             places::begin_loop(&open, manifest.as_ref().map(|it| &it.places[..]), is_written)?;
             undo::watch();
             super::note_open(&open, false);
-            *manifest::current() = manifest.clone().unwrap_or_default();
+            let length_of = |path: &PathBuf| {
+                let (name, facts) = (name_of(path), path.metadata().ok().filter(|it| it.is_file())?);
+                // An output gets none that it could have.
+                Some((name.clone(), if is_output(&name) { 0 } else { facts.len() }))
+            };
+            let set_up = self.touched.iter().filter_map(length_of).collect();
+            *manifest::current() = Manifest { set_up, ..manifest.clone().unwrap_or_default() };
             drop(self.drafts);
             Ok(stamps)
         })

@@ -43,9 +43,12 @@ const PRELOAD: &str = "LD_PRELOAD";
 static SINCE_NS: OnceLock<u64> = OnceLock::new();
 static DRAFTS: Mutex<Option<Drafts>> = Mutex::new(None);
 
-fn drafts() -> MutexGuard<'static, Option<Drafts>> {
+pub(super) fn drafts() -> MutexGuard<'static, Option<Drafts>> {
     DRAFTS.lock().expect("nothing panics under it")
 }
+
+/// This pass is [`Start::Again`].
+pub(super) static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
 /// This is one of the commands of a set-up that is run again.
 static IS_COMMAND: AtomicBool = AtomicBool::new(false);
@@ -104,6 +107,7 @@ extern "C" fn begin() {
     let Some((start, since_ns)) = own.and_then(|rest| rest.split_once(':')) else { return begin_command() };
     let is = |kind: Start| start == format!("{kind:?}");
     SINCE_NS.get_or_init(|| since_ns.parse().unwrap_or(u64::MAX));
+    IS_REPEATED.store(is(Start::Again), Relaxed);
     LazyLock::force(&HOME);
     changes::watch();
     preload_commands(!is(Start::First));
