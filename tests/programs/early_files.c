@@ -10,6 +10,7 @@
  *   clears     all ranks remove whatever `out` has. The loop adds its lines by MPI's own calls
  *   deletes, resizes, reopens   rank 0 empties it by MPI's own calls, or removes it, and writes a header by MPI
  *   shares, slices   the ranks write `out/grid` together, in turn or each at its own place
+ *   claims     rank 0 makes the folder and the file by calls that fail if they are there
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
  * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
@@ -38,7 +39,7 @@ static void check_input(void) {
 }
 
 static int model(void *context) {
-    long step = 0, length = strstr("heads appends keeps deletes resizes reopens", habit) ? strlen("head\n") : 0;
+    long step = 0, length = strstr("heads appends keeps deletes resizes reopens claims", habit) ? strlen("head\n") : 0;
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
     MPIX_Checkpoint_protect("length", &length, 1, MPI_LONG);
     if (does("derives")) check_input();
@@ -99,7 +100,7 @@ int main(int argc, char **argv) {
     glob_t found;
     if (does("clears") && !glob("out/*", 0, NULL, &found))
         for (char **each = found.gl_pathv; *each; each++) remove(*each);
-    mkdir("out", 0700);
+    if (!does("claims")) mkdir("out", 0700);
     if (does("empties")) fclose(fopen(SERIES, "w"));
     if (does("truncates")) {
         int file = open(SERIES, O_RDWR | O_CREAT, 0600);
@@ -109,7 +110,12 @@ int main(int argc, char **argv) {
     if (does("replaces")) fclose(fopen(name, "w")), rename(name, SERIES);
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(WORLD, &rank), MPI_Comm_size(WORLD, &size);
-    mkdir("out", 0700);
+    if (!does("claims")) mkdir("out", 0700);
+    if (rank == 0 && does("claims")) {
+        FILE *file = mkdir("out", 0700) ? NULL : fopen(SERIES, "wx");
+        CHECK(file && fputs("head\n", file) >= 0 && !fclose(file), "%m");
+        CHECK(mkdir("out", 0700) && !fopen(SERIES, "wx"), "made twice");
+    }
     if (rank == 0 && does("rotates")) CHECK(!rename(SERIES, "out/old") && access(SERIES, F_OK) && !access("out/old", F_OK), "%m");
     if (rank == 0 && strstr("heads appends keeps publishes", habit)) fputs("head\n", series = fopen(SERIES, does("appends") ? "a" : "w"));
     if (series && does("heads")) fclose(series), series = NULL;
@@ -117,7 +123,7 @@ int main(int argc, char **argv) {
     if (rank == 0 && does("maps")) {
         int file = open(SERIES, O_RDWR | O_CREAT, 0600), bytes = 9 * 2 + 21 * 3;
         CHECK(!ftruncate(file, bytes) && (mapped = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) != MAP_FAILED, "%m");
-        memset(mapped, ' ', bytes);
+        memset(mapped, ' ', bytes), close(file);
     }
     if (rank == 0 && strstr("deletes resizes reopens", habit)) head_by_mpi();
     if (does("shares") || does("slices")) write_grid();

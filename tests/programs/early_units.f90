@@ -1,13 +1,15 @@
-! early_units STATUS POSITION HABIT: rank 0 opens `series` so before the loop and writes a header. It adds a line in each step, and
-! each pass `skips` the lines that are done. Or it `publishes` a line after each confirmed commit. Rank 1 crashes once.
+! early_units STATUS POSITION HABIT [STEP]: rank 0 opens `series` so before the loop and writes a header. It adds a line in each step, and
+! each pass `skips` the lines that are done. Or it `publishes` a line after each confirmed commit. Rank 1 crashes once, at STEP (17).
 program early_units
   use mpi_f08
   implicit none
-  integer, save :: unit, rank
-  character(12), save :: status, position, habit
+  integer, save :: unit, rank, fatal_step = 17
+  character(12), save :: status, position, habit, word
   call get_command_argument(1, status)
   call get_command_argument(2, position)
   call get_command_argument(3, habit)
+  call get_command_argument(4, word)
+  if (word /= '') read (word, *) fatal_step
   call MPI_Init()
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
   if (rank == 0) open (newunit=unit, file='series', status=status, position=position)
@@ -39,7 +41,7 @@ contains
         if (rank == 0 .and. habit == 'publishes') write (unit, '(i0)') step
         if (rank == 0 .and. habit == 'publishes') flush (unit)
       end if
-      if (step == 17 .and. rank == 1 .and. .not. is_again) call kill(getpid(), 9)
+      if (step == fatal_step .and. rank == 1 .and. .not. is_again) call kill(getpid(), 9)
     end do
   end subroutine
 

@@ -12,6 +12,7 @@ use shoal::link::shelf;
 use shoal::{Communicator, InPlace, Operation};
 use shoal_program::files::Manifest;
 use shoal_program::files::setup::{Setup, Stamps, Standing};
+use shoal_program::files::start::CLAIMS;
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result};
@@ -62,6 +63,7 @@ impl Checkpoints<'_> {
         setup.settle(standing, is_joint, manifest.as_ref(), since).map_err(of_system)?;
         // No rank may look at a file while another still changes it, either as it settles or in its pass.
         comm.barrier()?;
+        keep_first_claims(&setup).map_err(of_system)?;
         let stamps = setup.begin_loop(standing, manifest).map_err(of_system)?;
         keep(&stamps).map_err(of_system)?;
         Ok(comm.barrier()?)
@@ -93,6 +95,14 @@ fn last_stamps() -> io::Result<Option<Stamps>> {
     let mut bytes = vec![0; file.metadata()?.len() as usize];
     file.read_exact_at(&mut bytes, 0)?;
     Ok(postcard::from_bytes(&bytes).ok())
+}
+
+fn keep_first_claims(setup: &Setup) -> io::Result<()> {
+    let claims = setup.claims();
+    if claims.is_empty() || shelf::get(CLAIMS)?.is_some() {
+        return Ok(());
+    }
+    shelf::make(CLAIMS)?.write_all(claims.as_encoded_bytes())
 }
 
 fn keep(stamps: &Stamps) -> io::Result<()> {

@@ -1,13 +1,17 @@
 //! What a keeper tells its model about the files that its [set-up](shoal_program::files::setup) will find.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fs, io};
 
 use shoal::init::settings::{Join, Resume, Settings};
+use shoal::link::shelf;
 use shoal_os::process::start_time;
 use shoal_program::exit::may_call;
-use shoal_program::files::start::{Start, announce};
+use shoal_program::files::start::{CLAIMS, Start, announce};
 
 use crate::birth::Variables;
 
@@ -41,6 +45,11 @@ pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
         }
         _ => None,
     };
+    if let Some(file) = shelf::get(CLAIMS)? {
+        let mut claims = vec![0; file.metadata()?.len() as usize];
+        file.read_exact_at(&mut claims, 0)?;
+        variables.insert(CLAIMS.into(), OsString::from_vec(claims));
+    }
     announce(start, since.unwrap_or_else(SystemTime::now), variables);
     Ok(())
 }

@@ -107,3 +107,6 @@ pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
 /// An HDF5 file's undo log takes old bytes in blocks. It takes at most so many ahead of need, 16 MiB, to save syncs.
 pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
 pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
+
+/// For the names that a set-up has made exclusively. It is half of what Linux allows one variable.
+pub const CLAIMS_BYTES: usize = 64 << 10;

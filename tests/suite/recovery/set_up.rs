@@ -102,6 +102,29 @@ fn a_series_outlives_a_job_that_resumes_and_one_that_is_refused() {
 }
 
 #[test]
+fn a_set_up_may_again_make_the_names_that_must_not_be_there() {
+    for settings in ["", "AT=3", "VICTIM=0"] {
+        let site = Site::new();
+        assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", ""));
+    }
+}
+
+#[test]
+fn a_mapped_series_outlives_a_fault_just_after_the_first_commit() {
+    for settings in ["AT=5", "AT=7 VICTIM=0 FATE=keeper"] {
+        let site = Site::new();
+        assert_whole(&site, "out/series", "maps", &run(&site, settings, "maps", "--spares 1"));
+    }
+}
+
+#[test]
+fn a_unit_that_appends_leaves_no_gap_after_a_fault_before_the_first_commit() {
+    let (site, program) = (Site::new(), Program::fortran("early_units", "tests/programs/early_units.f90"));
+    let run = site.job("", &program, "unknown append publishes 3").layout("2x1").run();
+    assert_whole(&site, "series", "publishes", &run);
+}
+
+#[test]
 fn an_earlier_runs_series_is_renamed_once() {
     for settings in ["", "AT=3", "VICTIM=0 FATE=keeper"] {
         let site = Site::new();
@@ -125,7 +148,7 @@ fn a_unit_from_before_the_loop_keeps_its_records_however_it_was_opened() {
     let linked_in =
         Program::fortran("static_early_units", "-static-libgfortran tests/programs/early_units.f90");
     for program in [Program::fortran("early_units", "tests/programs/early_units.f90"), linked_in] {
-        for opening in ["unknown asis", "replace asis", "unknown append"] {
+        for opening in ["unknown asis", "replace asis", "new asis", "unknown append"] {
             for (habit, like) in [("skips", "keeps"), ("publishes", "publishes")] {
                 let site = Site::new();
                 let run = site.job("", &program, &format!("{opening} {habit}")).layout("2x1").run();

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, Once};
 use std::{fs, io};
 
-use super::calls::{CALLS, Call, Name};
+use super::calls::{CALLS, Call, Name, resolve};
 use super::manifest::{self, stamp};
 use super::{cannot_write, unless_pointless};
 use crate::interception::intercept;
@@ -31,6 +31,8 @@ static LOG: Mutex<Log> = Mutex::new(Log { entries: Vec::new(), has_overflowed: f
 const WRITTEN: u8 = b'w';
 const NAMED: u8 = b'n';
 const MOVED_HERE: u8 = b'm';
+/// A call that fails if the name is there. It has an entry of another kind too.
+const CLAIMED: u8 = b'c';
 
 fn log() -> MutexGuard<'static, Log> {
     LOG.lock().expect("nothing panics under it")
@@ -51,6 +53,11 @@ pub fn note(call: &Call) {
             log().add(kind, path);
         }
     };
+    match call {
+        Call::Open(name, flags) if flags & libc::O_EXCL != 0 => note(CLAIMED, name),
+        Call::Add(name) => note(CLAIMED, name),
+        _ => {}
+    }
     match call {
         Call::Open(_, flags) if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0 => {}
         Call::Look(_) | Call::Write(_) => {}
@@ -114,16 +121,22 @@ fn take() -> BTreeMap<(u8, PathBuf), u64> {
     all
 }
 
-/// The same for a set-up, which is run again and so need not be synced.
-pub fn take_paths() -> Vec<PathBuf> {
+/// The same for a set-up, which is run again and so need not be synced. Returns all paths, and those that it has made by a call
+/// that would fail the second time.
+pub fn take_paths() -> (Vec<PathBuf>, Vec<PathBuf>) {
     log().has_overflowed = false;
-    take().into_keys().map(|(_, path)| path.canonicalize().unwrap_or(path)).collect()
+    let all = take();
+    let claimed =
+        all.iter().filter(|&((kind, path), &before)| (*kind, before) == (CLAIMED, 0) && path.exists());
+    let claimed = claimed.filter_map(|((_, path), _)| resolve(path, false)).collect();
+    (all.into_keys().map(|(_, path)| path.canonicalize().unwrap_or(path)).collect(), claimed)
 }
 
 /// Syncs those, and the files that are `closed`, with their folders, and enters them in the manifest. The `open` files are the
 /// caller's to sync.
 pub fn sync(closed: Vec<(PathBuf, u64)>, open: &[OpenFile], spared: &OsStr) -> io::Result<()> {
     let mut all = take();
+    all.retain(|(kind, _), _| *kind != CLAIMED);
     all.extend(closed.into_iter().map(|(path, stamp)| ((WRITTEN, path), stamp)));
     if std::mem::take(&mut log().has_overflowed) {
         rustix::fs::sync();

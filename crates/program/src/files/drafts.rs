@@ -47,6 +47,8 @@ pub struct Drafts {
     /// Old files that it has opened for writing [by MPI](super::by_mpi), and one of those that it could not empty.
     pub opened_by_mpi: Vec<PathBuf>,
     pub uncut: Option<PathBuf>,
+    /// Names that the first set-up has made by a call that fails if they are there. That call must succeed again.
+    claimed: Vec<PathBuf>,
     /// Folders are never removed or moved. The program is only told so.
     hidden_folders: Vec<PathBuf>,
     /// The files that it has opened for writing and not yet written, as Fortran does with all its input.
@@ -61,7 +63,7 @@ type Outcome = io::Result<Option<isize>>;
 const SUCCESS: Outcome = Ok(Some(0));
 
 impl Drafts {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(claimed: Vec<PathBuf>) -> io::Result<Self> {
         // A job may have the `TMPDIR` of the machine that has submitted it.
         let parent = std::env::temp_dir().canonicalize().unwrap_or_else(|_| "/tmp".into());
         Ok(Self {
@@ -70,6 +72,7 @@ impl Drafts {
             own: Vec::new(),
             opened_by_mpi: Vec::new(),
             uncut: None,
+            claimed,
             hidden_folders: Vec::new(),
             unwritten: BTreeMap::new(),
             lent: Vec::new(),
@@ -93,6 +96,9 @@ impl Drafts {
         // The set-up is about to read what the last pass was killed in the middle of.
         if !self.all.contains_key(&path) && super::undo::has_log(&path) {
             mend(&path)?;
+        }
+        if flags & O_EXCL != 0 && self.claim(&path) {
+            self.begin(&path, Origin::Nothing);
         }
         let (is_emptied, access) = (flags & O_TRUNC != 0, flags & O_ACCMODE);
         let is_appending = access == O_WRONLY && flags & O_APPEND != 0 && !is_emptied;
@@ -145,7 +151,7 @@ impl Drafts {
         let is_hidden =
             self.hidden_folders.contains(&path) || self.all.get(&path).is_some_and(|it| !it.path.exists());
         self.hidden_folders.retain(|folder| *folder != path);
-        if is_hidden {
+        if self.claim(&path) || is_hidden {
             // The name that it makes again is still there.
             self.all.remove(&path);
             return SUCCESS;
@@ -205,6 +211,14 @@ impl Drafts {
         let open = list_regular("".as_ref())?;
         let mut same = open.iter().filter(|it| (it.device, it.inode) == (facts.st_dev, facts.st_ino));
         same.try_for_each(|file| reconnect(file, &self.all[&path].path)).map(|()| None)
+    }
+
+    /// Whether the program may make this name once more. An empty file or folder is a lock or a mark, whose being there is its point.
+    fn claim(&mut self, path: &Path) -> bool {
+        let Some(index) = self.claimed.iter().position(|it| it == path) else { return false };
+        self.claimed.swap_remove(index);
+        let has_bytes = |_| path.metadata().is_ok_and(|facts| facts.size() > 0);
+        !self.all.contains_key(path) && path.read_dir().map_or_else(has_bytes, |mut it| it.next().is_some())
     }
 
     /// Those of a name that is there, and that this process has not made.

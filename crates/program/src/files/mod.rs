@@ -16,6 +16,7 @@ mod hdf5_mark;
 pub(crate) mod hold;
 mod loaded;
 mod manifest;
+mod mapped;
 mod places;
 mod python;
 mod reconnect;
@@ -70,6 +71,7 @@ pub fn sync_all(spared: &OsStr) -> io::Result<Manifest> {
         let open = list_regular(spared)?;
         flush_all(&open)?;
         sync_files(&open, spared)?;
+        mapped::sync()?;
         let places = places::now(Units::find().as_ref());
         Ok(Manifest { places, ..manifest::current().clone() })
     })

@@ -180,7 +180,12 @@ impl Early {
 
 /// For a descriptor that is about to leave a draft for a file of so many bytes. gfortran remembers the length.
 pub fn before_reconnecting(file: &OpenFile, bytes: u64) -> io::Result<()> {
-    match Owner::of(file, Units::find().as_ref()) {
+    let owner = Owner::of(file, Units::find().as_ref());
+    // What the set-up has added a second time is dropped, and must leave no gap.
+    if file.bytes > bytes as i64 && owner.tell(file) == file.bytes {
+        owner.seek(file, bytes as i64)?;
+    }
+    match owner {
         Owner::Unit(runtime, unit) if file.bytes != bytes as i64 => runtime.set_length(unit, bytes as i64),
         _ => Ok(()),
     }

@@ -1,16 +1,16 @@
 //! Giving the program's descriptors and mappings another file, behind its back.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::io;
 use std::os::fd::{AsRawFd, IntoRawFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::{io, ptr};
 
 use rustix::fs::{Mode, OFlags, fcntl_getfl, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 use shoal_os::descriptor::above_standard;
 
+use super::mapped;
 use crate::open_files::{OpenFile, borrow, check};
 
 /// Makes a descriptor of the program's stand for the file at `path`, with the same flags and place.
@@ -30,19 +30,12 @@ pub fn reconnect(file: &OpenFile, path: &Path) -> io::Result<()> {
 
 /// Puts the file at `new` under every shared, writable mapping of that at `old`.
 pub fn remap(old: &Path, new: &Path) -> io::Result<()> {
-    let maps = fs::read("/proc/self/maps")?;
-    for line in maps.split(|&byte| byte == b'\n').filter(|line| line.ends_with(old.as_os_str().as_bytes())) {
-        // Such as `7f00-7f80 rw-s 00000000`.
-        let line = String::from_utf8_lossy(line);
-        let Some((range, rest)) = line.split_once(" rw-s ") else { continue };
-        let numbers =
-            range.split('-').chain(rest.split(' ').take(1)).flat_map(|it| usize::from_str_radix(it, 16));
-        let &[start, end, offset] = &*Vec::from_iter(numbers) else { continue };
+    for mapping in mapped::list()?.into_iter().filter(|it| it.path == old) {
         let (file, access) =
             (File::options().read(true).write(true).open(new)?, ProtFlags::READ | ProtFlags::WRITE);
-        let (place, flags) = (ptr::with_exposed_provenance_mut(start), MapFlags::SHARED | MapFlags::FIXED);
+        let flags = MapFlags::SHARED | MapFlags::FIXED;
         // SAFETY: the program has meant to map that file there.
-        unsafe { mmap(place, end - start, access, flags, file, offset as u64) }?;
+        unsafe { mmap(mapping.start, mapping.bytes, access, flags, file, mapping.offset) }?;
     }
     Ok(())
 }

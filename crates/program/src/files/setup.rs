@@ -15,6 +15,7 @@ use super::manifest::{self, HOME, Manifest, name_of, stamp};
 use super::reconnect::{reconnect, remap};
 use super::{changes, places, start, undo};
 use crate::interception::unseen;
+use crate::limits::CLAIMS_BYTES;
 use crate::open_files::{OpenFile, cannot_write, list_regular};
 
 /// What the ranks know of a file that a set-up has changed. The greatest counts.
@@ -38,6 +39,7 @@ pub struct Setup {
     drafts: Option<Drafts>,
     /// All that it has opened for writing, made or removed.
     touched: Vec<PathBuf>,
+    claimed: Vec<PathBuf>,
 }
 
 impl Setup {
@@ -50,7 +52,18 @@ impl Setup {
         super::cpp::forget();
         let drafts = start::take_drafts();
         let drafted = drafts.iter().flat_map(|drafts| drafts.all.keys().cloned());
-        Ok(Self { touched: unseen(changes::take_paths).into_iter().chain(drafted).collect(), drafts })
+        let (touched, claimed) = unseen(changes::take_paths);
+        Ok(Self { touched: touched.into_iter().chain(drafted).collect(), claimed, drafts })
+    }
+
+    /// The names that it has made by calls that fail if they are there, as a list of paths that fits in a variable.
+    pub fn claims(&self) -> OsString {
+        let mut bytes = 0;
+        let fitting = self.claimed.iter().take_while(|path| {
+            bytes += path.as_os_str().len() + 1;
+            bytes <= CLAIMS_BYTES
+        });
+        std::env::join_paths(fitting.filter(|path| std::env::join_paths([path]).is_ok())).unwrap_or_default()
     }
 
     /// The files whose [`Standing`] it needs to know.

@@ -27,6 +27,9 @@ const VARIABLE: &str = "PMI_SHOAL_SETUP";
 /// For the commands that a set-up runs: the folder of its drafts, which goes at the loop.
 const COMMANDS_VARIABLE: &str = "PMI_SHOAL_DRAFTS";
 
+/// Has the [claims](Setup::claims) of the keeper's first set-up. It is also their name on the keeper's shelf.
+pub const CLAIMS: &str = "PMI_SHOAL_CLAIMS";
+
 /// What a keeper knows of the pass that it starts.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Start {
@@ -114,7 +117,8 @@ extern "C" fn begin() {
     if is(Start::First) {
         return;
     }
-    let new = unseen(Drafts::new).unwrap_or_else(|cause| super::give_up(cause));
+    let claimed = env::var_os(CLAIMS).iter().flat_map(env::split_paths).collect();
+    let new = unseen(|| Drafts::new(claimed)).unwrap_or_else(|cause| super::give_up(cause));
     // SAFETY: the program has yet to begin. The library is never unloaded, and the handler's argument is only a flag.
     unsafe {
         env::set_var(COMMANDS_VARIABLE, new.folder.path());
