@@ -24,6 +24,10 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
   Now every array that changes in the interval must have been seen changing, or a rehearsal follows. That costs one more start in a job's life for a model that, say, protects the length of its output just before each commit.
   Rehearsing after every recovery would be simpler, but would repeat an interval and its output for every model.
 - **The only counter may be what goes wrong.** Looks that pair by its value then never pair. Its array is now compared after as many changes.
+- **A fresh pass that lags by a step matches at every even look.** That is a model which swaps a protected array with one that is not, and commits after an odd step. The first look differs, but only the last counted.
+  An earlier difference now stands if the record's array has not changed since, because nothing can then have overwritten its cause.
+- **The first call after a step is not always the same call.** A monitor that counts from the start of the process put it at another place in the step, and a right model was refused. Looks now pair only in calls of one name.
+  Return addresses would tell more calls apart, but compilers copy loops, and in Python all calls have one.
 - **A table of 20 timers turned the whole check off,** and a double that was protected as bytes passed for padding, since 720.0 and 1395.0 both begin with a zero byte.
 
 ## Traps that were seen beforehand
@@ -45,4 +49,10 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.
 
-A model is refused wrongly if it is meant to compute other values after a restart, and always the same ones, as when it takes one Euler step to start a leapfrog. It needs `SHOAL_PROOF=off`.
+## Whom it refuses wrongly
+
+Each of these does compute other protected arrays after a restart, always the same ones, and needs `SHOAL_PROOF=off` or a small change:
+
+- A model that is meant to, as when it takes one Euler step to start a leapfrog.
+- One that copies cells which it has never set, and never uses, into a protected array: `u = unew` with unset corners. A fresh process finds zeroes there. No digest can tell that from a forgotten array, so the error names this cause too.
+- One whose first call in a step is sometimes at another place, under the same name, and not at the same steps after a restart.

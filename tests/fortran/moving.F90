@@ -1,5 +1,5 @@
 ! usage: moving WAY    Protected arrays move in each step, and nothing names them again. With CRASH set, rank 1 crashes once.
-! In the ways gaps and scalar, they cannot be followed.
+! In the ways gone, gaps and scalar, they cannot be followed.
 module moving_state
 #include "binding.inc"
   type layer
@@ -47,6 +47,7 @@ contains
       now => next
       next => old
       step = step + 1
+      if (step == 5 .and. way == 'gone') deallocate (salt)
       if (step == 5 .and. way == 'gaps') now => now(::2)
       if (mod(step, 5) == 0) call MPIX_Checkpoint_commit(ierror)
       if (mod(step, 5) == 0) call MPIX_Checkpoint_wait(ierror)

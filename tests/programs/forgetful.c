@@ -92,6 +92,8 @@ static void commit(void) {
     MPIX_Checkpoint_commit();
     if (MPIX_Checkpoint_wait() == MPI_SUCCESS && rank == 0)
         append("published", step);
+    if (has("diagnoses"))
+        timers[0] = step;
     if (has("gathers"))
         MPI_Reduce(height, &(double){0}, 1, MPI_DOUBLE, MPI_MAX, 0, WORLD);
 }
@@ -129,7 +131,20 @@ static void vary(void) {
     }
 }
 
+/* The protected array holds every second level, and no other keeps any state. */
+static void leap(void) {
+    MPI_Barrier(WORLD);
+    for (int i = 0; i < CELLS; i++)
+        later[i] = 0.9 * height[i] + 1;
+    double *old = height;
+    height = later, later = old;
+}
+
 static void advance(FILE *forcing) {
+    static int steps_here;
+    if (has("monitors") && steps_here++ % 3 == 0)
+        MPI_Barrier(WORLD);
+    soil += has("monitors");
     fill_halo();
     for (int i = 0; i < CELLS; i++)
         speed[i] -= 0.3 * (height[i + 1] - height[i]) + push;
@@ -154,6 +169,8 @@ static void advance(FILE *forcing) {
         soil += ++days;
     if (has("seldom") && step % INTERVAL == 3)
         soil += has("forgets_seldom") ? ++days : step;
+    if (has("forgets_mean") && (days += step, step % 8 == 7))
+        soil += days, days = 0;
     if (has("forgets_on_rank_1") && rank == 1)
         soil += ++days;
     static double drift = 1;
@@ -200,7 +217,7 @@ static int model(void *context) {
                 send_order(step / INTERVAL + 1);
         }
         step += has("counts_first");
-        advance(forcing);
+        has("leaps") ? leap() : advance(forcing);
         step += !has("counts_first");
         if (mapped && step < STEPS)
             ++*mapped;

@@ -130,7 +130,7 @@ fn admit(entry: &Entry, owner: Owner) -> Result {
         shoal_checkpoint::note_race();
     }
     if entry.communicates() && shoal_checkpoint::is_watching() {
-        watch::before_call()?;
+        watch::before_call(entry.name)?;
     }
     Ok(())
 }

@@ -50,6 +50,7 @@ fn fortran_arrays_are_followed_through_move_alloc_matmul_and_pointer_assignments
 fn what_fortran_cannot_follow_is_refused() {
     let program = fortran("f08", "-DBINDING=mpi_f08");
     assert_failed(&run("", &program, "gaps"), "the protected array `now` cannot be located");
+    assert_failed(&run("", &program, "gone"), "the protected array `salt` cannot be located");
     assert_failed(&run("", &program, "scalar"), "a scalar has no descriptor");
 }
 

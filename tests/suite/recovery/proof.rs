@@ -129,9 +129,26 @@ fn forgotten_state_is_refused_whatever_the_shape_of_the_loop() {
 #[test]
 fn an_array_that_stood_still_in_the_record_is_rehearsed_once() {
     c().assert_refused("CRASHES=17", "seldom forgets_seldom", "soil");
+    // The interval after that of the fault has no step that adds the mean.
+    c().assert_refused("CRASHES=7", "forgets_mean", "soil");
     c().assert_refused("CRASHES=17 LOST=1", "forgets_on_rank_1", "soil");
     let run = c().assert_right("CRASHES=7,0,22", "seldom");
     assert_eq!([RESTART, "going on from"].map(|text| run.stderr.matches(text).count()), [1, 2], "{run}");
+}
+
+#[test]
+fn a_checkpoint_of_the_level_before_is_refused_though_every_second_step_matches() {
+    for crash in ["CRASHES=15", "CRASHES=17", "CRASHES=19"] {
+        c().assert_refused(crash, "leaps", "height");
+    }
+}
+
+#[test]
+fn neither_a_monitor_nor_a_diagnostic_is_taken_for_forgotten_state() {
+    for settings in ["CRASHES=12", "CRASHES=14", "CRASHES=22", "SHOAL_PROOF=rehearse"] {
+        c().assert_right(settings, "monitors");
+        c().assert_right(settings, "diagnoses");
+    }
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::limits::{
-    BYTES_IN_A_NANOSECOND, CALL_COST, ENOUGH_CHANGES, GRACE, LEAST_CALLS, LOOK_COST, TIME_SHARE,
+    BYTES_IN_A_NANOSECOND, CALL_COST, ENOUGH_CHANGES, FIRST_RECORDS, GRACE, LEAST_CALLS, LOOK_COST,
+    TIME_SHARE,
 };
 
 pub struct Budget {
@@ -34,7 +35,7 @@ impl Budget {
         self.left = if share < least * 2 && self.grace >= least * 2 {
             self.grace -= least * 2;
             least * 2
-        } else if number.is_multiple_of(period) {
+        } else if number <= FIRST_RECORDS || number.is_multiple_of(period) {
             share.max(least)
         } else {
             Duration::ZERO
@@ -67,7 +68,7 @@ mod tests {
             [(300, 100, 128), (50_000, 48 << 20, 32), (60_000_000, 48 << 20, 4096)]
         {
             let (mut budget, interval) = (Budget::new(), Duration::from_micros(interval_us));
-            let granted = (1..=4096)
+            let granted = (4097..=8192)
                 .filter_map(|number| budget.grant_after(interval, number, bytes).then_some(budget.left));
             let granted = Vec::from_iter(granted);
             assert!(granted.iter().sum::<Duration>() <= interval * 4096 / TIME_SHARE + GRACE);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::counters::Counter;
 use super::digest::{Difference, Digest};
-use super::limits::{SMALL_BYTES, TABLE_BYTES};
+use super::limits::{SMALL_BYTES, TABLE_BYTES, TIME_LEVELS};
 use super::record::{Lessons, Look, Moment, Record, Trial};
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub struct Check {
     /// The place of the one that shows most, of those that it has reached, and what this pass had then.
     /// Earlier ones do not count, since a model may fill its halos after a restore, and otherwise later in a step.
     deepest: Option<(usize, Look)>,
+    /// Whether that has shown a lag, which later looks may hide again.
+    has_lagged: bool,
     /// Whether that has only the counters, since their values do not show that the moments are the same.
     is_paired_by_count: bool,
     /// Whether that is at another moment than in the first fresh pass.
@@ -78,9 +80,9 @@ impl Check {
     }
 
     /// For a call that has found `changed` counters, of `all`. Returns the look to which it corresponds.
-    pub fn reach_call(&mut self, changed: &[Counter], all: &[Counter]) -> Option<Pairing> {
+    pub fn reach_call(&mut self, call: &str, changed: &[Counter], all: &[Counter]) -> Option<Pairing> {
         let counters = |place: usize| match &self.record.looks[place].moment {
-            Moment::Call(counters) => &counters[..],
+            Moment::Call(counters, _) => &counters[..],
             Moment::Commit(_) => &[],
         };
         let find = |matches: &dyn Fn(&Counter, &Counter) -> bool| {
@@ -88,7 +90,10 @@ impl Check {
             self.ahead.iter().copied().find(|&place| counters(place).iter().any(is_reached))
         };
         // One is enough. Another may be a timer, or be wrong by now.
-        let pairing = find(&|now, then| now == then).map(Pairing::ByValue);
+        // Another call is at another place in the step, as when a monitor counts its steps from the start of the process.
+        let is_same_call =
+            |&place: &usize| matches!(&self.record.looks[place].moment, Moment::Call(_, it) if it == call);
+        let pairing = find(&|now, then| now == then).filter(is_same_call).map(Pairing::ByValue);
         let is_past = |then: &Counter| all.iter().any(|now| now.is(then) && now.changes >= then.changes);
         let is_over = |place| !counters(place).is_empty() && counters(place).iter().all(is_past);
         let by_count = find(&|now, then| now.is(then) && now.changes == then.changes);
@@ -129,10 +134,34 @@ impl Check {
         if has_stepped { Stepping::Yes } else { Stepping::No }
     }
 
+    /// Whether an array that differed at the look before has now become what the record had all the while.
+    /// So it is if the checkpoint has an older time level, as after a swap with an array that is not protected.
+    fn has_caught_up(&self, place: usize, arrays: &BTreeMap<String, Digest>) -> bool {
+        let Some((earlier, look)) = self.deepest.as_ref().filter(|_| !self.is_paired_by_count) else {
+            return false;
+        };
+        self.record.looks[*earlier].arrays.iter().any(|(name, then)| {
+            let [was, is, should_be] =
+                [&look.arrays, arrays, &self.record.looks[place].arrays].map(|it| it.get(name) == Some(then));
+            !was && is && should_be && !self.is_idle(name, then)
+        })
+    }
+
+    /// Whether only what followed the commit has written to an array, as output may to a diagnostic. No step has, in either pass.
+    fn is_written_by_no_step(&self, name: &str, place: usize, now: &Digest) -> bool {
+        let [first, then] = [0, place].map(|it| self.record.looks[it].arrays.get(name));
+        let is_first_a_call = matches!(self.record.looks[0].moment, Moment::Call(..));
+        is_first_a_call && !self.has_lagged && first == then && self.is_idle(name, now)
+    }
+
     pub fn compare(&mut self, pairing: Pairing, mut arrays: BTreeMap<String, Digest>) {
         let (Pairing::ByValue(place) | Pairing::ByCount(place)) = pairing;
         let (moment, is_by_count) =
             (self.record.looks[place].moment.clone(), pairing == Pairing::ByCount(place));
+        self.has_lagged |= !is_by_count && self.has_caught_up(place, &arrays);
+        if self.has_lagged {
+            return;
+        }
         if is_by_count {
             arrays.retain(|name, it| {
                 it.bytes <= SMALL_BYTES && moment.counters().iter().any(|it| it.name == *name)
@@ -148,7 +177,6 @@ impl Check {
     /// The arrays whose changing has been compared. One that stood still says nothing of the steps that change it.
     pub fn exercised(&self) -> BTreeSet<String> {
         match self.deepest.as_ref().filter(|_| !self.is_paired_by_count) {
-            Some((_, Look { moment: Moment::Commit(_), arrays })) => arrays.keys().cloned().collect(),
             Some((_, look)) if look.moment.is_enough() => self.changed(&look.arrays),
             _ => BTreeSet::new(),
         }
@@ -185,7 +213,7 @@ impl Check {
     }
 
     fn may_be_elsewhere(&self, name: &str, look: &Look) -> bool {
-        matches!(look.moment, Moment::Call(_)) && self.record.preface.moved.contains(name)
+        matches!(look.moment, Moment::Call(..)) && self.record.preface.moved.contains(name)
     }
 
     /// The `varying` arrays are left out. In a race, sums may be rounded differently.
@@ -210,6 +238,11 @@ impl Check {
                 _ if varying.contains(name) => finding.excused.push(name.clone()),
                 Difference::Padding => finding.excused.push(name.clone()),
                 Difference::Rounding if is_race => finding.excused.push(name.clone()),
+                // One of several time levels may stand still for some steps too.
+                _ if self.is_written_by_no_step(name, *place, now) => match look.moment.depth() {
+                    ..TIME_LEVELS => finding.is_doubtful = true,
+                    _ => finding.excused.push(name.clone()),
+                },
                 // Such as a count of the restarts, or the step of the last.
                 _ if was_idle && then.bytes <= size_of::<u64>() => finding.excused.push(name.clone()),
                 _ => finding.suspects.push(name.clone()),
@@ -221,7 +254,7 @@ impl Check {
     /// Where the model was at the look that counts.
     pub fn whereabouts(&self) -> String {
         match self.deepest.as_ref().map(|(_, look)| &look.moment) {
-            Some(Moment::Call(counters)) => match (counters[0].changes, &counters[0].name) {
+            Some(Moment::Call(counters, _)) => match (counters[0].changes, &counters[0].name) {
                 (1, name) => format!("once `{name}` has changed"),
                 (changes, name) => format!("after {changes} changes of `{name}`"),
             },

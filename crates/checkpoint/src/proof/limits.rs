@@ -17,6 +17,9 @@ pub const MOST_STEPS: u64 = 1 << 17;
 /// After so many changes of a counter, a whole step lies between two of them.
 pub const ENOUGH_CHANGES: u64 = 2;
 
+/// A scheme that rotates its time levels writes each at least once in so many steps.
+pub const TIME_LEVELS: u64 = 4;
+
 /// Reals that differ by so many units in the last place, on average, differ only by rounding.
 pub const ROUNDING_ULPS: u64 = 64;
 
@@ -41,6 +44,9 @@ pub const COARSE_TICK: Duration = Duration::from_millis(1100);
 pub const READY_WAIT: Duration = Duration::from_millis(100);
 pub const READY_POLL: Duration = Duration::from_micros(100);
 
+/// A rehearsal is put off so often at most, if an array for which it is made has not changed in its interval.
+pub const POSTPONEMENTS: u32 = 3;
+
 /// `--rehearse` covers so many intervals. The first may begin at step 0, where a model has nothing to forget.
 pub const REHEARSALS: u32 = 2;
 
@@ -49,6 +55,9 @@ pub const TIME_SHARE: u32 = 200;
 
 /// And so much more in each pass, so that its first intervals have records even if they are short.
 pub const GRACE: Duration = Duration::from_millis(10);
+
+/// So many of a job's first checkpoints have a record whatever that costs, since the job may be short.
+pub const FIRST_RECORDS: u64 = 3;
 
 /// What recording is reckoned to cost. A clock would cost as much again, and count the time that others have the core.
 pub const CALL_COST: Duration = Duration::from_nanos(500);

@@ -29,7 +29,7 @@ use self::check::{Check, Stepping};
 use self::counters::{Counter, Find};
 use self::digest::Digest;
 use self::known::Known;
-use self::limits::REHEARSALS;
+use self::limits::{POSTPONEMENTS, REHEARSALS};
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
 use self::verdict::{Verdict, first_of};
 pub use self::watch::{is_watching, note_race};
@@ -65,6 +65,8 @@ pub(crate) struct Proof<'job> {
     may_recommit: bool,
     /// The arrays, as they were committed, that a short rehearsal waits to see changed.
     awaited: BTreeMap<String, Digest>,
+    /// How often the rehearsal may yet be put off for them.
+    postponements: u32,
 }
 
 enum Stage {
@@ -102,10 +104,10 @@ impl<'job> Checkpoints<'job> {
         outcome
     }
 
-    /// For a binding, before each call that communicates, while [`is_watching`] holds. `find` gives a protected array by its name,
+    /// For a binding, before each `call` that communicates, while [`is_watching`] holds. `find` gives a protected array by its name,
     /// if that can be read. `is_quiet` says whether only this thread can be writing to the arrays.
-    pub fn before_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
-        self.prove(|proof| proof.before_call(find, is_quiet))
+    pub fn before_call(&mut self, call: &str, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+        self.prove(|proof| proof.before_call(call, find, is_quiet))
     }
 
     /// For a binding, before [`commit_regions`](Self::commit_regions), unless another rank may still be writing to those.
@@ -152,6 +154,7 @@ impl<'job> Proof<'job> {
             counters: Vec::new(),
             may_recommit: true,
             awaited: BTreeMap::new(),
+            postponements: 0,
         };
         // A job that resumes has no record, and its user expects no step to be repeated.
         if let Some(image) = image.filter(|_| link::pass() > 0) {
@@ -316,8 +319,10 @@ impl<'job> Proof<'job> {
     fn rehearse(&mut self) -> Result {
         self.get_ready();
         self.readiness.take().expect("this rank is ready").wait()?;
-        // A model that starts again would not know of the signal.
-        if first_rank(&self.comm, link::is_asked_to_end())?.is_none() {
+        if self.postponements > 0 && first_rank(&self.comm, !self.awaited.is_empty())?.is_some() {
+            (self.due, self.postponements) = (self.rehearsal.take(), self.postponements - 1);
+        } else if first_rank(&self.comm, link::is_asked_to_end())?.is_none() {
+            // Otherwise the model, started again, would not know of the signal.
             self.start_rehearsal()
         }
         Ok(())
@@ -356,7 +361,7 @@ impl<'job> Proof<'job> {
             let untried = verdict::untried(&self.comm, &self.lessons, check.changed(&self.awaited))?;
             self.awaited.retain(|name, _| untried.contains(name));
             if first_rank(&self.comm, !untried.is_empty())?.is_some() && matches!(verdict, Verdict::Proved) {
-                verdict = Verdict::Open { needs_commit: false };
+                (verdict, self.postponements) = (Verdict::Open { needs_commit: false }, POSTPONEMENTS);
             }
         }
         let rehearsal = self.rehearsal.take();

@@ -19,22 +19,22 @@ use crate::image::Label;
 /// When a rank has looked at its arrays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Moment {
-    /// At the first call after these counters had changed.
-    Call(Vec<Counter>),
+    /// At the first call after these counters had changed, which had this name.
+    Call(Vec<Counter>, String),
     /// At the next commit, by which these had changed.
     Commit(Vec<Counter>),
 }
 
 impl Moment {
     pub fn counters(&self) -> &[Counter] {
-        let (Self::Call(counters) | Self::Commit(counters)) = self;
+        let (Self::Call(counters, _) | Self::Commit(counters)) = self;
         counters
     }
 
     /// Greater for one that shows more.
     pub fn depth(&self) -> u64 {
         match self {
-            Self::Call(counters) => counters.iter().map(|it| it.changes).max().unwrap_or(0),
+            Self::Call(counters, _) => counters.iter().map(|it| it.changes).max().unwrap_or(0),
             Self::Commit(_) => u64::MAX,
         }
     }

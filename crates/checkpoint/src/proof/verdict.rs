@@ -153,7 +153,8 @@ fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTre
     format!(
         "the model has state that its checkpoints lack. When it starts again from checkpoint {}, rank {} has other values in {} \
          {} than it had the first time. That rank protects {}. Protect all that a step takes over from the one before, \
-         name a swapped or moved array again before each commit, and set the position of each file.{damage} \
+         name a swapped or moved array again before each commit, set the position of each file, \
+         and copy no unset memory into a protected array.{damage} \
          If the difference is meant, set SHOAL_PROOF=off",
         preface.origin.number,
         comm.rank(),

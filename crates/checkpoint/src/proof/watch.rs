@@ -44,16 +44,16 @@ pub(super) fn is_race(lessons: &Lessons) -> bool {
 }
 
 impl Proof<'_> {
-    pub(super) fn before_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+    pub(super) fn before_call(&mut self, call: &str, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
         self.calls = self.calls.saturating_add(1);
         match self.stage {
-            Stage::Recording { .. } => self.record_call(find, is_quiet),
-            Stage::Checking(_) => self.check_call(find, is_quiet),
+            Stage::Recording { .. } => self.record_call(call, find, is_quiet),
+            Stage::Checking(_) => self.check_call(call, find, is_quiet),
             Stage::Idle | Stage::Recommitting(_) => Ok(()),
         }
     }
 
-    fn record_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+    fn record_call(&mut self, call: &str, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
         if self.rehearsal.is_none() && !self.budget.pay_for_call() {
             self.stop();
             return Ok(());
@@ -62,7 +62,7 @@ impl Proof<'_> {
         // A counter that has changed by the first call is counted up before the step's work, so there is nothing to see yet.
         changed.retain(|it| it.changes.is_power_of_two() && self.calls > 1);
         if !changed.is_empty() && is_quiet() {
-            self.record(Moment::Call(changed), find);
+            self.record(Moment::Call(changed, call.into()), find);
         }
         if let (Stage::Recording { has_enough: true }, Some(Rehearsal::Short(_))) =
             (&self.stage, self.rehearsal)
@@ -76,7 +76,7 @@ impl Proof<'_> {
         Ok(())
     }
 
-    fn check_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
+    fn check_call(&mut self, call: &str, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
         let is_shaken = self.earlier_passes > 0 && self.calls <= SHAKEN_CALLS;
         if is_shaken {
             let is_slow = self.calls == 1 && self.earlier_passes == AGREEING_PASSES - 1;
@@ -86,7 +86,7 @@ impl Proof<'_> {
         if !was_ready {
             let changed = counters::read(&mut self.counters, find);
             if let Stage::Checking(check) = &mut self.stage
-                && let Some(pairing) = check.reach_call(&changed, &self.counters).filter(|_| is_quiet())
+                && let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet())
             {
                 check.compare(pairing, self.arrays.digests(find));
             }

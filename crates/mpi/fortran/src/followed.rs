@@ -21,8 +21,8 @@ unsafe extern "C" {
 /// What stays the same in a descriptor for as long as its variable exists: the rank, and the elements' datatype.
 type Declaration = (u8, Option<Handle>);
 
-/// Those of the protected variables, by the addresses of their descriptors.
-static DECLARATIONS: Mutex<BTreeMap<usize, Declaration>> = Mutex::new(BTreeMap::new());
+/// Those of the protected variables, by the addresses of their descriptors, and whether each was allocated when it was protected.
+static DECLARATIONS: Mutex<BTreeMap<usize, (Declaration, bool)>> = Mutex::new(BTreeMap::new());
 
 unsafe fn declaration(descriptor: Ref) -> Declaration {
     // SAFETY: the caller's contract.
@@ -39,17 +39,19 @@ pub unsafe fn protect(name: Ref, name_length: usize, descriptor: Ref) -> c_int {
         DECLARATIONS
             .lock()
             .expect("nothing panics with it")
-            .insert(descriptor.addr(), declaration(descriptor));
+            .insert(descriptor.addr(), (declaration(descriptor), !read::<Ref>(descriptor).is_null()));
         MPIX_Checkpoint_follow(text::to_c(name, name_length, false).as_ptr(), locate as Ref, descriptor)
     }
 }
 
 unsafe extern "C" fn locate(descriptor: Ref, buffer: Ref, count: Ref, datatype: Ref) -> c_int {
-    let declared = DECLARATIONS.lock().expect("nothing panics with it")[&descriptor.addr()];
+    let (declared, was_allocated) = DECLARATIONS.lock().expect("nothing panics with it")[&descriptor.addr()];
     // SAFETY: the program keeps the variable while it is protected, and C has room for the results.
     unsafe {
         let (first, now) = (read::<Ref>(descriptor), declaration(descriptor));
         let (elements, element) = match now {
+            // It looks so too if the object that it is part of has been moved.
+            _ if first.is_null() && was_allocated => return c::ERR_BUFFER,
             _ if first.is_null() => (0, c::BYTE),
             (_, Some(element))
                 if now == declared

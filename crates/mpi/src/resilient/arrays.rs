@@ -59,7 +59,7 @@ impl Place {
                 {
                     fail!(
                         ERR_BUFFER,
-                        "the protected array `{name}` cannot be located; in Fortran, its variable must still exist, and it must have no gaps"
+                        "the protected array `{name}` cannot be located; in Fortran it must have no gaps, and be protected again if it has been deallocated, or its object moved"
                     );
                 }
                 Array::new(start, count, datatype)

@@ -83,11 +83,11 @@ fn is_quiet(arrays: &Protected) -> bool {
 }
 
 #[cold]
-pub fn before_call() -> Result {
+pub fn before_call(call: &str) -> Result {
     if !HAS_PROTECTED.get() || is_in_parallel_region() {
         return Ok(());
     }
     if_pass_is_free(|checkpoints, arrays| {
-        Ok(checkpoints.before_call(&|name| arrays.find(name), &|| is_quiet(arrays))?)
+        Ok(checkpoints.before_call(call, &|name| arrays.find(name), &|| is_quiet(arrays))?)
     })
 }
