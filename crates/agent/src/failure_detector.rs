@@ -143,6 +143,10 @@ fn time_to_cross(job: &JobMap) -> Duration {
     GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2()
 }
 
+fn is_majority_of(electors: &RangeSet, job: &JobMap, nodes: &RangeSet) -> bool {
+    2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
+}
+
 impl FailureDetector {
     pub fn new(job: &JobMap) -> Self {
         Self {
@@ -417,7 +421,8 @@ impl FailureDetector {
         if self.is_waking(clock) {
             reached = reached.within(job.node..job.node + 1);
         }
-        job.timeouts && self.is_majority(job, &self.derived.living.without(&reached))
+        let unreached = self.derived.living.without(&reached);
+        job.timeouts && self.electorates(job).any(|electors| is_majority_of(&electors, job, &unreached))
     }
 
     /// The processes on other nodes that would be suspects, if this node's suspensions counted in full.
@@ -436,8 +441,16 @@ impl FailureDetector {
 
     /// Whether these nodes hold more than half of the electors.
     pub fn is_majority(&self, job: &JobMap, nodes: &RangeSet) -> bool {
+        is_majority_of(&self.electors(job), job, nodes)
+    }
+
+    /// Those who may hold the job's next vote. A proposal in the failure log may have been carried already, and have changed them.
+    pub fn electorates(&self, job: &JobMap) -> impl Iterator<Item = RangeSet> + use<> {
         let electors = self.electors(job);
-        2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
+        let proposal = self.failure_log.eviction_state.proposal.as_ref();
+        let next =
+            proposal.map(|(_, it)| electors.union(&it.enrolled).without(&it.evicted).without(self.failed()));
+        [electors].into_iter().chain(next)
     }
 
     /// The processes that may yet be heard, if they are silent, because an outage has only lately ended.

@@ -52,12 +52,8 @@ impl Agent {
         let State { detector, ran_at, .. } = &self.state;
         let votes = &detector.failure_log().eviction_state;
         let proposal = votes.proposal.as_ref().map(|(_, proposal)| proposal);
-        let electors = detector.electors(&self.job);
-        // The proposal may have been carried, and the next vote is then among other electors.
-        let successors =
-            proposal.map(|it| electors.union(&it.enrolled).without(&it.evicted).without(detector.failed()));
         let age =
-            self.age_of_half(&electors).max(successors.map_or(Duration::ZERO, |it| self.age_of_half(&it)));
+            detector.electorates(&self.job).map(|it| self.age_of_half(&it)).max().unwrap_or(Duration::MAX);
         let is_admitted = self.job.node < self.job.nodes();
         let end = ran_at
             .filter(|_| is_admitted)

@@ -82,7 +82,8 @@ impl Keeper<'_> {
         if failure.kind == FailureKind::NoMajority {
             (self.hooks.finish_saving)();
         }
-        let headline = format!("rank {}: MPIX_Run_resilient: {failure}", self.comm.rank());
+        let call = if crate::restarts().is_some() { "its keeper" } else { "MPIX_Run_resilient" };
+        let headline = format!("rank {}: {call}: {failure}", self.comm.rank());
         self.comm
             .job()
             .complain_as_outcast(&shoal::raw::Complaint { headline: &headline, failure: Some(failure) });

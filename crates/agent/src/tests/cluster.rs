@@ -32,7 +32,7 @@ pub struct Site {
     pub sent: Vec<usize>,
     pub received: Vec<usize>,
     config: AgentConfig,
-    agent: Agent,
+    pub agent: Agent,
     report: Vec<u8>,
     inbox: Vec<(Node, Vec<u8>)>,
     next_tick: Duration,

@@ -4,6 +4,7 @@ mod cluster;
 mod crowds;
 mod error_broadcasts;
 mod grid;
+mod leases;
 mod races;
 mod votes;
 
