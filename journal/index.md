@@ -71,6 +71,7 @@
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
+- [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
 - [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
 

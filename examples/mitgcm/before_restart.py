@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Points MITgcm at its last whole pickup. Give it to `--before-restart`; it runs in the model's directory.
 
-It moves the logs, which the model would overwrite, into a new folder restart.N, with a copy of `data`. It then changes `data` so that
-the run goes on from that pickup and ends where it would have. It knows the pickups of MDSIO, in tiles or from useSingleCpuIO.
+It moves the logs, which the model would overwrite, into a new folder restart.N, with a copy of `data`.
+It then changes `data` so that the run goes on from that pickup, and ends where it would have.
+It knows the pickups of MDSIO, in tiles or from useSingleCpuIO.
 """
+
+from __future__ import annotations
 
 import itertools
 import os
@@ -11,7 +14,7 @@ import re
 import shutil
 import sys
 from pathlib import Path
-from typing import Dict, List, NamedTuple, Optional
+from typing import NamedTuple
 
 DATA = Path("data")
 META_NAME = re.compile(r"(pickup[^.]*)\.(ckpt[A-Z]|.+?)((?:\.\d{3,}\.\d{3,})?)\.meta")
@@ -30,19 +33,19 @@ class Pickup(NamedTuple):
     """All the files with one suffix: for each package, its tiles. A piece that is torn is None."""
 
     suffix: str
-    packages: Dict[str, Dict[str, Optional[Piece]]]
+    packages: dict[str, dict[str, Piece | None]]
 
 
 def without_comments(namelist: str) -> str:
     return re.sub(r"(?m)^#.*", "", namelist)
 
 
-def number(namelist: str, name: str) -> Optional[float]:
+def number(namelist: str, name: str) -> float | None:
     values = re.findall(rf"(?i)\b{name}\s*=\s*([-+.\d][-+.\dde]*)", without_comments(namelist))
     return float(values[-1].lower().replace("d", "e")) if values else None
 
 
-def read_piece(meta: Path, must_list_fields: bool) -> Optional[Piece]:
+def read_piece(meta: Path, must_list_fields: bool) -> Piece | None:
     text, data = meta.read_text(errors="replace"), meta.with_suffix(".data")
     entries = dict(re.findall(r"(\w+) = [\[{]([^\]}]*)[\]}];", text))
     needed = {"dimList", "dataprec", "nrecords", "timeStepNumber", *(["fldList"] if must_list_fields else [])}
@@ -59,9 +62,9 @@ def read_piece(meta: Path, must_list_fields: bool) -> Optional[Piece]:
     return Piece(int(entries["timeStepNumber"]), extents[0] * extents[1], bounds[0] * bounds[3])
 
 
-def find_pickups(since: float) -> List[Pickup]:
+def find_pickups(since: float) -> list[Pickup]:
     """Files from before `since` may be another experiment's."""
-    pickups: Dict[str, Pickup] = {}
+    pickups: dict[str, Pickup] = {}
     for meta in Path().glob("pickup*.meta"):
         name = META_NAME.fullmatch(meta.name)
         if name and meta.exists() and meta.stat().st_mtime >= since:
@@ -79,7 +82,7 @@ def blank_tiles() -> int:
     return len({int(word.split("*")[-1]) for word in re.findall(r"[\d*]+", " ".join(lists))} - {0})
 
 
-def whole_iteration(pickup: Pickup, packages: int) -> Optional[int]:
+def whole_iteration(pickup: Pickup, packages: int) -> int | None:
     """The iteration of a pickup that has so many packages, and each of them whole on every tile."""
     main = pickup.packages.get(MAIN, {})
     pieces = [piece for tiles in pickup.packages.values() for piece in tiles.values()]
@@ -109,7 +112,7 @@ def copy_pickup(old: str, new: str) -> None:
         replace(Path(file.name.replace(old, new)), file.read_bytes())
 
 
-def with_values(namelist: str, values: Dict[str, object]) -> str:
+def with_values(namelist: str, values: dict[str, object]) -> str:
     """Sets these parameters of PARM03, or takes out those that are None."""
     assignment = re.compile(rf"""(?i)\b(?:{"|".join(values)})\s*=\s*(?:'[^']*'|"[^"]*"|[^\s,/&]+)[ \t]*,?""")
     lines = [line if line.startswith("#") else assignment.sub("", line) for line in namelist.split("\n")]
@@ -172,7 +175,7 @@ def main() -> None:
         # Each start overwrites ckptA first, even if that is the only whole pickup.
         suffix = f"{iteration:010}"
         copy_pickup(whole[iteration], suffix)
-    values: Dict[str, object] = {
+    values: dict[str, object] = {
         "nIter0": iteration,
         "nTimeSteps": span.last - iteration if number(namelist, "nTimeSteps") else None,
         "startTime": None,

@@ -6,4 +6,4 @@ if [ $# -gt 0 ] && mkdir once 2> /dev/null; then
     KEEPER=$PPID sh "$1" || exit
 fi
 find . -name 'state.*' -size 8000c | cut -d. -f3 | sort -n | uniq -c | awk '$1 == 6 { last = $2 } END { print last + 0 }' > start
-echo done >> events
+echo "done" >> events

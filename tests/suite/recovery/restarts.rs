@@ -186,6 +186,27 @@ fn settings_do_the_same_under_other_launchers() {
 }
 
 #[test]
+fn the_batch_script_takes_the_same_options() {
+    let (site, hook) = (Site::new(), repository().join("tests/programs/basin_hook.sh"));
+    let options = format!("--restarts 1 --before-restart={}", hook.display());
+    let run = job(&site, "crash")
+        .run_under_slurm(&format!("sbatch --ntasks-per-node=2 examples/slurm/job.sbatch {options}"));
+    assert_same_bits(&site, &run, RESTARTED);
+}
+
+#[test]
+fn mpiexec_takes_them_too() {
+    let site = Site::new();
+    let mut mpiexec = std::process::Command::new(built("prefix/bin/mpiexec", "make"));
+    mpiexec
+        .args(["-n", "6", "-restarts", "1", "--before-restart", &hook("")])
+        .arg(basin().path())
+        .arg("crash");
+    let output = mpiexec.current_dir(site.path("")).env("OMP_WAIT_POLICY", "passive").output().unwrap();
+    assert!(output.status.success() && events(&site) == RESTARTED, "{output:?}");
+}
+
+#[test]
 fn a_hook_without_restarts_is_refused() {
     let run = job(&Site::new(), "").layout("1x1").options("--before-restart true").run();
     assert!(!run.status.success() && run.stderr.contains("--restarts"), "{run}");
