@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 use shoal::link::shelf;
+use shoal_os::descriptor::Checked;
 
 use super::counters::Counter;
 use super::digest::Digest;
@@ -62,7 +63,7 @@ pub enum Rehearsal {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Head {
+pub struct Preface {
     /// The checkpoint that the looks follow.
     pub label: Label,
     /// The same, unless a later pass has committed that state again.
@@ -77,7 +78,7 @@ pub struct Head {
 /// What a pass has seen after a commit of its own.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    pub head: Head,
+    pub preface: Preface,
     pub looks: Vec<Look>,
 }
 
@@ -97,8 +98,12 @@ pub struct Trial {
 pub struct Lessons {
     /// The arrays in which two fresh passes have differed, so that they prove nothing.
     pub varying: BTreeSet<String>,
+    /// One of them is more than a timer, so the others may agree by chance.
+    pub is_unsteady: bool,
     /// One of them is large, so no other proves anything either.
     pub is_erratic: bool,
+    /// The arrays that have changed in steps which were compared.
+    pub exercised: BTreeSet<String>,
     pub has_warned: bool,
     pub rehearsals: u32,
     pub trial: Option<Trial>,
@@ -128,42 +133,44 @@ impl Lessons {
 
 /// The records of the two latest checkpoints, since a pass may start from either.
 pub struct Records {
-    files: [File; 2],
-    /// The file that is being written, and its length.
-    end: (usize, u64),
+    files: [Checked<File>; 2],
+    /// The file that is being written, and its length. None once a write has failed.
+    end: Option<(usize, u64)>,
 }
 
 impl Records {
     pub fn open() -> io::Result<Self> {
-        let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok);
-        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: (0, 0) })
+        let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok).map(Checked::new);
+        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: None })
     }
 
     pub fn find(&self, label: Label) -> io::Result<Option<Record>> {
-        let bytes = contents(&self.files[label.number as usize % 2])?;
-        let Ok((head, mut rest)) = postcard::take_from_bytes::<Head>(&bytes) else { return Ok(None) };
+        let bytes = contents(self.files[label.number as usize % 2].get()?)?;
+        let Ok((preface, mut rest)) = postcard::take_from_bytes::<Preface>(&bytes) else { return Ok(None) };
         let mut looks = Vec::new();
         while let Ok((look, after)) = postcard::take_from_bytes(rest) {
             looks.push(look);
             rest = after;
         }
-        Ok((head.label == label).then_some(Record { head, looks }))
+        Ok((preface.label == label).then_some(Record { preface, looks }))
     }
 
-    pub fn begin(&mut self, head: &Head) -> io::Result<()> {
-        self.end = (head.label.number as usize % 2, 0);
-        self.files[self.end.0].set_len(0)?;
-        self.append(head)
+    /// A record that cannot be written, as under `ulimit -f`, only ends early.
+    pub fn begin(&mut self, preface: &Preface) {
+        let place = preface.label.number as usize % 2;
+        self.end = self.files[place].get().and_then(|file| file.set_len(0)).ok().map(|()| (place, 0));
+        self.append(preface);
     }
 
-    pub fn add(&mut self, look: &Look) -> io::Result<()> {
-        self.append(look)
+    pub fn add(&mut self, look: &Look) {
+        self.append(look);
     }
 
-    fn append(&mut self, entry: &impl Serialize) -> io::Result<()> {
+    fn append(&mut self, entry: &impl Serialize) {
         let bytes = encode(entry);
-        self.files[self.end.0].write_all_at(&bytes, self.end.1)?;
-        self.end.1 += bytes.len() as u64;
-        Ok(())
+        self.end = self.end.and_then(|(place, length)| {
+            self.files[place].get().ok()?.write_all_at(&bytes, length).ok()?;
+            Some((place, length + bytes.len() as u64))
+        });
     }
 }

@@ -48,18 +48,42 @@ where
     first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
 }
 
-/// An array that varies on one rank may be the same on another by chance.
-fn share_varying(comm: &Communicator, varying: &mut BTreeSet<String>, names: &BTreeSet<String>) -> Result {
-    let key = |name: &String| checksum(name.as_bytes());
+fn key(name: &str) -> u64 {
+    checksum(name.as_bytes())
+}
+
+/// Has all ranks `visit` the key of each name that any has in `names`, in the same order.
+fn for_each_key(
+    comm: &Communicator,
+    names: &BTreeSet<String>,
+    mut visit: impl FnMut(u64) -> Result,
+) -> Result {
     let mut above = 0;
     loop {
-        let own = varying.iter().map(key).filter(|&it| it > above).min().unwrap_or(u64::MAX);
+        let own = names.iter().map(|name| key(name)).filter(|&it| it > above).min().unwrap_or(u64::MAX);
         above = comm.allreduce_one(own, Operation::Min)?;
         if above == u64::MAX {
             return Ok(());
         }
-        varying.extend(names.iter().filter(|name| key(name) == above).cloned());
+        visit(above)?;
     }
+}
+
+/// Those of the arrays that have `changed` in this interval which no check has seen changing, on any rank. All ranks call it.
+pub fn untried(
+    comm: &Communicator,
+    lessons: &Lessons,
+    mut changed: BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let tried = &lessons.exercised | &lessons.varying;
+    changed.retain(|name| !tried.contains(name));
+    for_each_key(comm, &changed.clone(), |wanted| {
+        if first_rank(comm, tried.iter().any(|name| key(name) == wanted))?.is_some() {
+            changed.retain(|name| key(name) != wanted);
+        }
+        Ok(())
+    })?;
+    Ok(changed)
 }
 
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.
@@ -70,7 +94,11 @@ pub fn reach(
     names: &BTreeSet<String>,
     is_race: bool,
 ) -> Result<(Verdict, Option<String>)> {
-    share_varying(comm, &mut lessons.varying, names)?;
+    // An array that varies on one rank may be the same on another by chance.
+    for_each_key(comm, &lessons.varying.clone(), |varying| {
+        lessons.varying.extend(names.iter().filter(|name| key(name) == varying).cloned());
+        Ok(())
+    })?;
     let mut any = [is_race, lessons.is_erratic, lessons.has_warned].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let is_race;
@@ -85,8 +113,9 @@ pub fn reach(
     if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
-    let mut any = [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.head.moved.is_empty()]
-        .map(u8::from);
+    let mut any =
+        [has_suspects, finding.is_enough, finding.is_doubtful, !check.record.preface.moved.is_empty()]
+            .map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let verdict = match any {
         [1, ..] => return Ok((Verdict::Repeat, None)),
@@ -112,8 +141,8 @@ fn warning(comm: &Communicator, excused: &[String], is_erratic: bool) -> String 
 }
 
 fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
-    let head = &check.record.head;
-    let damage = match head.rehearsal {
+    let preface = &check.record.preface;
+    let damage = match preface.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
             format!(
                 " All that it has computed since it went on from checkpoint {recovery} may be wrong, so no later checkpoint counts."
@@ -126,7 +155,7 @@ fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTre
          {} than it had the first time. That rank protects {}. Protect all that a step takes over from the one before, \
          name a swapped or moved array again before each commit, and set the position of each file.{damage} \
          If the difference is meant, set SHOAL_PROOF=off",
-        head.origin.number,
+        preface.origin.number,
         comm.rank(),
         listed(suspects),
         check.whereabouts(),
