@@ -1,4 +1,4 @@
-"""Imports the module `physics` from the current directory, at once or in its second step. Rank 1 runs the command EDIT and is lost."""
+"""Imports `physics` from the current directory, at once or in its second step. Rank 1 runs the command EDIT and is lost."""
 
 import importlib
 import os

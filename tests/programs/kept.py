@@ -6,7 +6,7 @@ import sys
 from array import array
 
 from mpi4py import MPI
-from shoal_checkpoint import commit, protect, run_resilient  # type: ignore[import-not-found]
+from shoal_checkpoint import commit, protect, run_resilient
 
 world = MPI.COMM_WORLD
 

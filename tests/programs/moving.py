@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 from mpi4py import MPI
-from shoal_checkpoint import commit, protect, run_resilient, wait  # type: ignore[import-not-found]
+from shoal_checkpoint import commit, protect, run_resilient, wait
 
 WAY = sys.argv[1]
 

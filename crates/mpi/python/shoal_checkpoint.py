@@ -69,7 +69,7 @@ def run_resilient(model: Callable[[], T]) -> T:
 
 
 def depend_on(file: str | os.PathLike[str]) -> None:
-    """Ends the job if the file is not as it was when an earlier pass named it. The program's own modules are named by themselves."""
+    """Ends the job if the file is not as it was when an earlier pass named it. The program's own modules need no naming."""
     _check(_library.MPIX_Checkpoint_depend_on(os.fsencode(file)))
 
 
