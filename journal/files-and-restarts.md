@@ -58,9 +58,30 @@ In 64 runs of eight kinds of set-up, a second rank was killed at a random moment
 
 | Case | Then |
 |---|---|
-| A command of the set-up, other than `rm`, `rmdir`, `unlink`, `find`, `mkdir` and `ln`; a wrapper that runs again | The guard fails the job and names the file. A drafted `tee` or `gzip` that lives on into the loop would lose its output, so only those six are changed |
+| A command of the set-up, other than `rm`, `rmdir`, `unlink`, `find`, `mkdir` and `ln`, on a file that its keeper does not know for an output; a wrapper that runs again | The guard fails the job and names the file, if that is there and shorter. A drafted `tee` or `gzip` that lives on into the loop would lose its output, so commands get no drafts |
 | What a script does before it imports `shoal_checkpoint`, in a job that resumes or a keeper that is respawned | The same. The library is not loaded yet. In every other pass the keeper preloads it |
-| MPI's own calls on files | They reach the real file. A spare always repeated those |
+| Writes by MPI's own calls | They reach the real file. A spare always repeated those |
+
+### A trial by a model that wrote none of the code
+
+It ran 48 set-ups in C++, Fortran and Python against a run without faults, each in five ways: a crash, a lost keeper just after the first
+commit, a crash before it, two crashes (one in Fortran and Python), and a job that resumes. Six more in C came from reading the code.
+
+| What went wrong | Mend |
+|---|---|
+| Ranks wrote one file in turn. Rank 0's emptying was adopted and the others' parts were dropped, with status 0 | Ranks compare digests of their drafts. If they differ the file stays. Merging was not built, since a draft does not say which bytes were written |
+| A record first written after the last commit was lost with its keeper, with status 0 | The checkpoint has the lengths that the set-up left |
+| A mapped file was wiped, with status 0: stores had not changed its time, or its descriptor was closed | A commit syncs the shared mappings of the program's files, and counts them as written |
+| A header appended again before the first commit was dropped, but its stream stayed beyond the end, and left zeros with status 0 | The stream goes to the file's end |
+| `MPI_File_delete` and `MPI_File_set_size` destroyed the records, and the job failed | Both are withheld. A shared draft would have meant copying the whole history at each recovery |
+| `cp`, `mv` and `>` did the same, on a survivor | The keeper lists its rank's outputs for them. To skip every write to an old file would have left stale scratch files |
+| `status='new'`, `"wx"` and a checked `mkdir` failed | The keeper lists what the first set-up made so. To let any such call succeed would have a search for a free name overwrite another run |
+| C++'s `remove_all` threw, since it lists a folder again | `readdir` passes over what the set-up has removed |
+
+What held: global and heap streams, `freopen`, `dup2`, `creat`, links, `chdir`, renamed folders, one rank heading another's file, direct and stream
+units, `gzip` reopened for each record, `h5py` in append mode and netCDF4. With no loop, with `MPIX_Comm_shrink`, and under AddressSanitizer,
+modes, `errno`, `O_TMPFILE`, `fork`, a signal handler's `open` and a 5 GiB file were as they should be. That handler hangs a repeated set-up, which is a known issue.
+The cost of reading the list of mappings at each commit was not measured.
 
 ## Streams from before the loop
 

@@ -1,6 +1,6 @@
 /* early_files HABIT: does something to the file `out/series` before the loop, in which rank 0 then adds a line in each step.
  *
- *   empties, removes, truncates, replaces, removes_folder, commands   all ranks do that before MPI_Init, and leave it closed
+ *   empties, removes, truncates, replaces, removes_folder, drains, commands   all ranks do that before MPI_Init, and leave it closed
  *   rotates    rank 0 renames it to `out/old`
  *   heads      rank 0 writes it anew with a header, and closes it
  *   appends    rank 0 adds a header, and keeps its stream
@@ -11,12 +11,14 @@
  *   deletes, resizes, reopens   rank 0 empties it by MPI's own calls, or removes it, and writes a header by MPI
  *   shares, slices   the ranks write `out/grid` together, in turn or each at its own place
  *   claims     rank 0 makes the folder and the file by calls that fail if they are there
+ *   runs       rank 0 runs the script `command`, which makes it anew with a header
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
  * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
  * With AGAIN, the next pass also crashes at the end of its set-up.
  */
 #include "check.h"
+#include <dirent.h>
 #include <fcntl.h>
 #include <glob.h>
 #include <signal.h>
@@ -39,7 +41,7 @@ static void check_input(void) {
 }
 
 static int model(void *context) {
-    long step = 0, length = strstr("heads appends keeps deletes resizes reopens claims", habit) ? strlen("head\n") : 0;
+    long step = 0, length = strstr("heads appends keeps deletes resizes reopens claims runs", habit) ? strlen("head\n") : 0;
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
     MPIX_Checkpoint_protect("length", &length, 1, MPI_LONG);
     if (does("derives")) check_input();
@@ -83,6 +85,15 @@ static void head_by_mpi(void) {
     MPI_File_write(file, "head\n", 5, MPI_CHAR, MPI_STATUS_IGNORE), MPI_File_close(&file);
 }
 
+static bool remove_one(void) {
+    DIR *folder = opendir("out");
+    struct dirent *entry = NULL;
+    while (folder && (entry = readdir(folder)) && entry->d_name[0] == '.') {}
+    if (entry) CHECK(!unlinkat(dirfd(folder), entry->d_name, 0), "%m");
+    if (folder) closedir(folder);
+    return entry;
+}
+
 static void write_grid(void) {
     for (int turn = 0; turn < size; turn++, MPI_Barrier(WORLD)) {
         if (turn != rank) continue;
@@ -97,6 +108,8 @@ int main(int argc, char **argv) {
     if (does("commands")) CHECK(system("rm -rf out; mkdir -p out") != -1, "%m");
     if (does("removes") || does("removes_folder")) unlink(SERIES);
     if (does("removes_folder")) rmdir("out");
+    /* As C++'s remove_all does, it lists the folder again until that is empty. */
+    while (does("drains") && remove_one()) {}
     glob_t found;
     if (does("clears") && !glob("out/*", 0, NULL, &found))
         for (char **each = found.gl_pathv; *each; each++) remove(*each);
@@ -126,6 +139,7 @@ int main(int argc, char **argv) {
         memset(mapped, ' ', bytes), close(file);
     }
     if (rank == 0 && strstr("deletes resizes reopens", habit)) head_by_mpi();
+    if (rank == 0 && does("runs")) CHECK(!system("echo head > head; sh command"), "it has failed");
     if (does("shares") || does("slices")) write_grid();
     if (rank == 0 && does("derives")) {
         FILE *input = fopen("input", "w");

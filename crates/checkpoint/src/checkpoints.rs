@@ -148,7 +148,8 @@ impl<'job> Checkpoints<'job> {
         if let Some(cause) = &self.lost_output {
             fail!(Io, "{cause}");
         }
-        let synced = shoal_program::files::sync_all(&self.folder_name());
+        let synced = shoal_program::files::sync_all(&self.folder_name())
+            .and_then(|manifest| crate::files::keep_outputs(&manifest).map(|()| manifest));
         self.lost_output = synced.as_ref().err().map(ToString::to_string);
         synced.map_err(crate::files::of_system)
     }

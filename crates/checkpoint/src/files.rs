@@ -2,17 +2,18 @@
 //! a file that only another has written.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Mutex;
 
 use shoal::link::shelf;
 use shoal::{Communicator, InPlace, Operation};
 use shoal_program::files::Manifest;
 use shoal_program::files::setup::{Setup, Stamps, Standing};
-use shoal_program::files::start::CLAIMS;
+use shoal_program::files::start::{CLAIMS, OUTPUTS};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result};
@@ -63,6 +64,7 @@ impl Checkpoints<'_> {
         setup.settle(standing, is_joint, manifest.as_ref(), since).map_err(of_system)?;
         // No rank may look at a file while another still changes it, either as it settles or in its pass.
         comm.barrier()?;
+        manifest.iter().try_for_each(keep_outputs).map_err(of_system)?;
         keep_first_claims(&setup).map_err(of_system)?;
         let stamps = setup.begin_loop(standing, manifest).map_err(of_system)?;
         keep(&stamps).map_err(of_system)?;
@@ -97,12 +99,30 @@ fn last_stamps() -> io::Result<Option<Stamps>> {
     Ok(postcard::from_bytes(&bytes).ok())
 }
 
+/// Tells the keeper which files the commands of later set-ups must leave alone.
+pub fn keep_outputs(manifest: &Manifest) -> io::Result<()> {
+    static KEPT: Mutex<OsString> = Mutex::new(OsString::new());
+    let (outputs, mut kept) = (manifest.listed_outputs(), KEPT.lock().expect("nothing panics under it"));
+    if outputs != *kept {
+        shelve(OUTPUTS, outputs.as_encoded_bytes())?;
+        *kept = outputs;
+    }
+    Ok(())
+}
+
+/// The old contents stay until the new are whole.
+fn shelve(name: &str, bytes: &[u8]) -> io::Result<()> {
+    let mut file = shelf::new_file(name)?;
+    file.write_all(bytes)?;
+    shelf::put(name, &file)
+}
+
 fn keep_first_claims(setup: &Setup) -> io::Result<()> {
     let claims = setup.claims();
     if claims.is_empty() || shelf::get(CLAIMS)?.is_some() {
         return Ok(());
     }
-    shelf::make(CLAIMS)?.write_all(claims.as_encoded_bytes())
+    shelve(CLAIMS, claims.as_encoded_bytes())
 }
 
 fn keep(stamps: &Stamps) -> io::Result<()> {

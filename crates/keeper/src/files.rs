@@ -11,7 +11,7 @@ use shoal::init::settings::{Join, Resume, Settings};
 use shoal::link::shelf;
 use shoal_os::process::start_time;
 use shoal_program::exit::may_call;
-use shoal_program::files::start::{CLAIMS, Start, announce};
+use shoal_program::files::start::{CLAIMS, OUTPUTS, Start, announce};
 
 use crate::birth::Variables;
 
@@ -45,10 +45,11 @@ pub fn prepare(moment: Moment, variables: &mut Variables) -> io::Result<()> {
         }
         _ => None,
     };
-    if let Some(file) = shelf::get(CLAIMS)? {
-        let mut claims = vec![0; file.metadata()?.len() as usize];
-        file.read_exact_at(&mut claims, 0)?;
-        variables.insert(CLAIMS.into(), OsString::from_vec(claims));
+    for name in [CLAIMS, OUTPUTS] {
+        let Some(file) = shelf::get(name)? else { continue };
+        let mut paths = vec![0; file.metadata()?.len() as usize];
+        file.read_exact_at(&mut paths, 0)?;
+        variables.insert(name.into(), OsString::from_vec(paths));
     }
     announce(start, since.unwrap_or_else(SystemTime::now), variables);
     Ok(())

@@ -108,5 +108,5 @@ pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
 pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
 pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
 
-/// For the names that a set-up has made exclusively. It is half of what Linux allows one variable.
-pub const CLAIMS_BYTES: usize = 64 << 10;
+/// For a list of files that a keeper gives its model. It is half of what Linux allows one variable.
+pub const LISTED_PATHS_BYTES: usize = 64 << 10;

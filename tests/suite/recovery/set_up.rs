@@ -6,8 +6,8 @@ use shoal_tests::{Program, Run, built, repository};
 
 use super::checkpoints::{Site, assert_failed};
 
-const HEADLESS: [&str; 8] =
-    ["clears", "maps", "empties", "removes", "truncates", "replaces", "removes_folder", "commands"];
+const HEADLESS: [&str; 9] =
+    ["clears", "maps", "empties", "removes", "truncates", "replaces", "removes_folder", "drains", "commands"];
 const HEADED: [&str; 7] = ["heads", "appends", "keeps", "publishes", "deletes", "resizes", "reopens"];
 
 fn run(site: &Site, settings: &str, habit: &str, options: &str) -> Run {
@@ -106,6 +106,21 @@ fn a_set_up_may_again_make_the_names_that_must_not_be_there() {
     for settings in ["", "AT=3", "VICTIM=0"] {
         let site = Site::new();
         assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", ""));
+    }
+}
+
+#[test]
+fn a_series_outlives_the_commands_of_its_writers_set_up() {
+    for command in [
+        "cp head out/series",
+        "cat head > out/series",
+        "mv head out/series",
+        "if [ -e out/series ]; then mv out/series old; fi; cp head out/series",
+        "mv out old; mkdir out; cp head out/series",
+    ] {
+        let site = Site::new();
+        fs::write(site.path("command"), command).unwrap();
+        assert_whole(&site, "out/series", "heads", &run(&site, "", "runs", ""));
     }
 }
 

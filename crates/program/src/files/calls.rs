@@ -58,6 +58,8 @@ pub static CALLS_OF_A_SETUP: &[&Import] = imports! {
     c"fstatat64" => look_at,
     c"faccessat" => look_at,
     c"statx" => look_at,
+    c"readdir" => list,
+    c"readdir64" => list,
     c"write" => write,
     c"writev" => write,
     c"pwrite" => write,
@@ -169,6 +171,24 @@ fn look<const PATH: usize>(arguments: &mut Arguments) -> Option<isize> {
 
 fn look_at([folder, path, ..]: &mut Arguments) -> Option<isize> {
     handle(Call::Look(Name::at(*folder, path)))
+}
+
+/// Passes over what the set-up has removed. C++'s `remove_all` lists a folder again until it is empty.
+unsafe fn list(&mut [stream, ..]: &mut Arguments) -> Option<isize> {
+    let stream = ptr::with_exposed_provenance_mut(stream);
+    loop {
+        // SAFETY: the program has passed an open folder, and an entry lasts until the next is read.
+        unsafe {
+            let Some(entry) = libc::readdir(stream).as_ref() else { return Some(0) };
+            let (errno, mut path) = (*libc::__errno_location(), entry.d_name.as_ptr().expose_provenance());
+            let name = Name::at(libc::dirfd(stream) as usize, &mut path);
+            let is_removed = start::drafts().as_ref().is_some_and(|drafts| drafts.has_removed(name));
+            *libc::__errno_location() = errno;
+            if !is_removed {
+                return Some(ptr::from_ref(entry).expose_provenance().cast_signed());
+            }
+        }
+    }
 }
 
 fn map(&mut [_, _, access, flags, descriptor, _]: &mut Arguments) -> Option<isize> {

@@ -148,8 +148,7 @@ impl Drafts {
 
     fn add(&mut self, name: Name) -> Outcome {
         let Some(path) = name.resolved(false) else { return Ok(None) };
-        let is_hidden =
-            self.hidden_folders.contains(&path) || self.all.get(&path).is_some_and(|it| !it.path.exists());
+        let is_hidden = self.is_hidden(&path);
         self.hidden_folders.retain(|folder| *folder != path);
         if self.claim(&path) || is_hidden {
             // The name that it makes again is still there.
@@ -211,6 +210,15 @@ impl Drafts {
         let open = list_regular("".as_ref())?;
         let mut same = open.iter().filter(|it| (it.device, it.inode) == (facts.st_dev, facts.st_ino));
         same.try_for_each(|file| reconnect(file, &self.all[&path].path)).map(|()| None)
+    }
+
+    pub fn has_removed(&self, name: Name) -> bool {
+        let has_any = !self.all.is_empty() || !self.hidden_folders.is_empty();
+        has_any && name.resolved(false).is_some_and(|path| self.is_hidden(&path))
+    }
+
+    fn is_hidden(&self, path: &PathBuf) -> bool {
+        self.hidden_folders.contains(path) || self.all.get(path).is_some_and(|it| !it.path.exists())
     }
 
     /// Whether the program may make this name once more. An empty file or folder is a lock or a mark, whose being there is its point.

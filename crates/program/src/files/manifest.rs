@@ -66,6 +66,11 @@ impl Manifest {
         self.outputs.keys()
     }
 
+    /// Their paths, for a variable.
+    pub fn listed_outputs(&self) -> OsString {
+        super::start::as_variable(self.outputs().map(|name| HOME.join(name)))
+    }
+
     /// For a file that had the stamp `before` when the program could first have written it.
     pub(super) fn update(&mut self, path: &Path, before: u64) {
         let name = name_of(path);

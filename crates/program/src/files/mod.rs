@@ -9,6 +9,7 @@
 pub mod by_mpi;
 mod calls;
 mod changes;
+mod commands;
 mod cpp;
 mod drafts;
 mod formats;

@@ -15,7 +15,6 @@ use super::manifest::{self, HOME, Manifest, name_of, stamp};
 use super::reconnect::{reconnect, remap};
 use super::{changes, places, start, undo};
 use crate::interception::unseen;
-use crate::limits::CLAIMS_BYTES;
 use crate::open_files::{OpenFile, cannot_write, list_regular};
 
 /// What the ranks know of a file that a set-up has changed. The greatest counts.
@@ -58,12 +57,7 @@ impl Setup {
 
     /// The names that it has made by calls that fail if they are there, as a list of paths that fits in a variable.
     pub fn claims(&self) -> OsString {
-        let mut bytes = 0;
-        let fitting = self.claimed.iter().take_while(|path| {
-            bytes += path.as_os_str().len() + 1;
-            bytes <= CLAIMS_BYTES
-        });
-        std::env::join_paths(fitting.filter(|path| std::env::join_paths([path]).is_ok())).unwrap_or_default()
+        start::as_variable(self.claimed.iter().cloned())
     }
 
     /// The files whose [`Standing`] it needs to know.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock};
@@ -14,21 +14,37 @@ use std::{env, io};
 use shoal_os::elf;
 use shoal_os::elf::Listing;
 
-use super::calls::{CALLS, CALLS_OF_A_SETUP, Call};
+use super::calls::{CALLS_OF_A_SETUP, Call};
 use super::changes;
+use super::commands::{self, COMMANDS_VARIABLE, Command};
 use super::drafts::Drafts;
 use super::manifest::HOME;
 use super::setup::Setup;
 use crate::interception::{intercept, is_own_process, is_shoal, release, unseen};
+use crate::limits::LISTED_PATHS_BYTES;
 
 /// Has the keeper's process number, the name of a [`Start`], and the time of [`since`].
 const VARIABLE: &str = "PMI_SHOAL_SETUP";
 
-/// For the commands that a set-up runs: the folder of its drafts, which goes at the loop.
-const COMMANDS_VARIABLE: &str = "PMI_SHOAL_DRAFTS";
-
 /// Has the [claims](Setup::claims) of the keeper's first set-up. It is also their name on the keeper's shelf.
 pub const CLAIMS: &str = "PMI_SHOAL_CLAIMS";
+
+/// The same for the [files that its loop has written](super::Manifest::listed_outputs).
+pub const OUTPUTS: &str = "PMI_SHOAL_OUTPUTS";
+
+/// As many of the paths as fit in a variable.
+pub(super) fn as_variable(paths: impl Iterator<Item = PathBuf>) -> OsString {
+    let mut bytes = 0;
+    let fitting = paths.filter(|path| env::join_paths([path]).is_ok()).take_while(|path| {
+        bytes += path.as_os_str().len() + 1;
+        bytes <= LISTED_PATHS_BYTES
+    });
+    env::join_paths(fitting).expect("each can be listed")
+}
+
+pub(super) fn paths_in(variable: &str) -> Vec<PathBuf> {
+    env::var_os(variable).iter().flat_map(env::split_paths).collect()
+}
 
 /// What a keeper knows of the pass that it starts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,9 +68,6 @@ pub(super) fn drafts() -> MutexGuard<'static, Option<Drafts>> {
 
 /// This pass is [`Start::Again`].
 pub(super) static IS_REPEATED: AtomicBool = AtomicBool::new(false);
-
-/// This is one of the commands of a set-up that is run again.
-static IS_COMMAND: AtomicBool = AtomicBool::new(false);
 
 /// For a keeper: adds to its model's `variables`. Only wrappers and set-ups will have run `since` that time.
 pub fn announce(start: Start, since: SystemTime, variables: &mut BTreeMap<OsString, OsString>) {
@@ -107,7 +120,7 @@ extern "C" fn begin() {
     }
     let Ok(offer) = env::var(VARIABLE) else { return };
     let own = offer.strip_prefix(&format!("{}:", std::os::unix::process::parent_id()));
-    let Some((start, since_ns)) = own.and_then(|rest| rest.split_once(':')) else { return begin_command() };
+    let Some((start, since_ns)) = own.and_then(|rest| rest.split_once(':')) else { return commands::begin() };
     let is = |kind: Start| start == format!("{kind:?}");
     SINCE_NS.get_or_init(|| since_ns.parse().unwrap_or(u64::MAX));
     IS_REPEATED.store(is(Start::Again), Relaxed);
@@ -117,8 +130,7 @@ extern "C" fn begin() {
     if is(Start::First) {
         return;
     }
-    let claimed = env::var_os(CLAIMS).iter().flat_map(env::split_paths).collect();
-    let new = unseen(|| Drafts::new(claimed)).unwrap_or_else(|cause| super::give_up(cause));
+    let new = unseen(|| Drafts::new(paths_in(CLAIMS))).unwrap_or_else(|cause| super::give_up(cause));
     // SAFETY: the program has yet to begin. The library is never unloaded, and the handler's argument is only a flag.
     unsafe {
         env::set_var(COMMANDS_VARIABLE, new.folder.path());
@@ -136,16 +148,6 @@ pub(super) fn take_drafts() -> Option<Drafts> {
     Some(taken)
 }
 
-/// A command cannot leave drafts for the model to settle. So those that remove or make names just leave the old ones alone.
-fn begin_command() {
-    const COMMANDS: [&str; 6] = ["rm", "rmdir", "unlink", "find", "mkdir", "ln"];
-    let is_listed = env::current_exe().is_ok_and(|path| COMMANDS.iter().any(|name| path.ends_with(name)));
-    if is_listed && env::var_os(COMMANDS_VARIABLE).is_some_and(|folder| Path::new(&folder).exists()) {
-        IS_COMMAND.store(true, Relaxed);
-        intercept(CALLS, "");
-    }
-}
-
 /// A program that succeeds without its loop has had some other job to do. Any other end leaves the files as they were.
 extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
     if !is_own_process() || drafts().is_none() {
@@ -161,16 +163,8 @@ extern "C" fn end_without_a_loop(status: c_int, is_first_pass: *mut c_void) {
 
 /// With `Some`, the call is not to be made.
 pub(super) fn divert(call: Call) -> Option<io::Result<isize>> {
-    if IS_COMMAND.load(Relaxed) {
-        return match call {
-            Call::Remove(name)
-                if name.resolved(false)?.symlink_metadata().is_ok_and(|it| !it.is_symlink()) =>
-            {
-                Some(Ok(0))
-            }
-            Call::Add(name) if name.resolved(false)?.exists() => Some(Ok(0)),
-            _ => None,
-        };
+    if let Some(command) = Command::own() {
+        return command.divert(call).map(Ok);
     }
     drafts().as_mut()?.divert(call).transpose()
 }

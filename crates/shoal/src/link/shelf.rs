@@ -50,7 +50,8 @@ pub fn make_slot(name: String, bytes: usize) -> io::Result<Slot> {
     put(&slot.name, &file).map(|()| slot)
 }
 
-fn new_file(name: &str) -> io::Result<File> {
+/// Makes an empty file, to be [`put`] once it is filled.
+pub fn new_file(name: &str) -> io::Result<File> {
     let label: String = "shoal-".chars().chain(name.chars()).take(LABEL_CHARACTERS).collect();
     Ok(above_standard(|| memfd_create(label, MemfdFlags::CLOEXEC))?.into())
 }
