@@ -77,6 +77,7 @@ commit, a crash before it, two crashes (one in Fortran and Python), and a job th
 | `cp`, `mv` and `>` did the same, on a survivor | The keeper lists its rank's outputs for them. To skip every write to an old file would have left stale scratch files |
 | `status='new'`, `"wx"` and a checked `mkdir` failed | The keeper lists what the first set-up made so. To let any such call succeed would have a search for a free name overwrite another run |
 | C++'s `remove_all` threw, since it lists a folder again | `readdir` passes over what the set-up has removed |
+| A set-up took a slot in a mapped file that a monitor shares, and got a private copy. Another trial found that | A file that another program has mapped for writing gets no draft. To draft no mapping would let a set-up's `memset` wipe its output. A lease would also count another rank's brief `open` |
 
 What held: global and heap streams, `freopen`, `dup2`, `creat`, links, `chdir`, renamed folders, one rank heading another's file, direct and stream
 units, `gzip` reopened for each record, `h5py` in append mode and netCDF4. With no loop, with `MPIX_Comm_shrink`, and under AddressSanitizer,

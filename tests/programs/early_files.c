@@ -12,6 +12,7 @@
  *   shares, slices   the ranks write `out/grid` together, in turn or each at its own place
  *   claims     rank 0 makes the folder and the file by calls that fail if they are there
  *   runs       rank 0 runs the script `command`, which makes it anew with a header
+ *   counts     all ranks map `board`, which another program has mapped too, and add 1 to its first byte
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
  * After step AT (17), the rank VICTIM (1) crashes once. With FATE=keeper its keeper dies too, and with FATE=abort the job ends.
@@ -110,6 +111,11 @@ int main(int argc, char **argv) {
     if (does("removes_folder")) rmdir("out");
     /* As C++'s remove_all does, it lists the folder again until that is empty. */
     while (does("drains") && remove_one()) {}
+    if (does("counts")) {
+        int file = open("board", O_RDWR | O_CREAT, 0600);
+        CHECK(!ftruncate(file, 1), "%m");
+        __atomic_fetch_add((char *)mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0), 1, __ATOMIC_SEQ_CST);
+    }
     glob_t found;
     if (does("clears") && !glob("out/*", 0, NULL, &found))
         for (char **each = found.gl_pathv; *each; each++) remove(*each);

@@ -2,7 +2,7 @@
 //! a file that only another has written.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
@@ -101,10 +101,11 @@ fn last_stamps() -> io::Result<Option<Stamps>> {
 
 /// Tells the keeper which files the commands of later set-ups must leave alone.
 pub fn keep_outputs(manifest: &Manifest) -> io::Result<()> {
-    static KEPT: Mutex<OsString> = Mutex::new(OsString::new());
-    let (outputs, mut kept) = (manifest.listed_outputs(), KEPT.lock().expect("nothing panics under it"));
+    static KEPT: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+    let (outputs, mut kept) =
+        (manifest.listed_outputs().into_encoded_bytes(), KEPT.lock().expect("nothing panics under it"));
     if outputs != *kept {
-        shelve(OUTPUTS, outputs.as_encoded_bytes())?;
+        shelve(OUTPUTS, &outputs)?;
         *kept = outputs;
     }
     Ok(())

@@ -64,8 +64,8 @@ pub static CALLS_OF_A_SETUP: &[&Import] = imports! {
     c"writev" => write,
     c"pwrite" => write,
     c"pwrite64" => write,
-    c"ftruncate" => write,
-    c"ftruncate64" => write,
+    c"ftruncate" => resize,
+    c"ftruncate64" => resize,
     c"fdopen" => |arguments| write(arguments).map(|_| 0),
     c"mmap" => map,
     c"mmap64" => map,
@@ -84,6 +84,10 @@ pub enum Call<'a> {
     Rename(Name<'a>, Name<'a>),
     Look(Name<'a>),
     Write(c_int),
+    /// To so many bytes.
+    Resize(c_int, i64),
+    /// Shared and writable.
+    Map(c_int),
 }
 
 /// An argument that is a path, and the folder from which that starts.
@@ -193,7 +197,11 @@ unsafe fn list(&mut [stream, ..]: &mut Arguments) -> Option<isize> {
 
 fn map(&mut [_, _, access, flags, descriptor, _]: &mut Arguments) -> Option<isize> {
     let may_write = access as c_int & libc::PROT_WRITE != 0 && flags as c_int & libc::MAP_SHARED != 0;
-    may_write.then(|| handle(Call::Write(descriptor as c_int)))?
+    may_write.then(|| handle(Call::Map(descriptor as c_int)))?
+}
+
+fn resize(&mut [descriptor, bytes, ..]: &mut Arguments) -> Option<isize> {
+    handle(Call::Resize(descriptor as c_int, bytes as i64))
 }
 
 fn write([descriptor, ..]: &mut Arguments) -> Option<isize> {

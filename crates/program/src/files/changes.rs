@@ -60,7 +60,7 @@ pub fn note(call: &Call) {
     }
     match call {
         Call::Open(_, flags) if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0 => {}
-        Call::Look(_) | Call::Write(_) => {}
+        Call::Look(_) | Call::Write(_) | Call::Resize(..) | Call::Map(_) => {}
         Call::Open(name, _) => note(WRITTEN, name),
         Call::Remove(name) | Call::Add(name) => note(NAMED, name),
         Call::Rename(from, to) => {

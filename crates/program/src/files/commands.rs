@@ -58,7 +58,7 @@ impl Command {
             Call::Remove(name) => self.holds_output(&name),
             Call::Add(name) => self.only_changes_names && name.resolved(false)?.exists(),
             Call::Rename(from, to) => self.holds_output(&from) || self.is_output(&to, false),
-            Call::Look(_) | Call::Write(_) => false,
+            Call::Look(_) | Call::Write(_) | Call::Resize(..) | Call::Map(_) => false,
         };
         is_skipped.then_some(0)
     }

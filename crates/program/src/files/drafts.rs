@@ -14,9 +14,10 @@ use std::path::{Path, PathBuf};
 
 use crc_fast::CrcAlgorithm;
 use libc::{O_ACCMODE, O_APPEND, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
-use rustix::fs::fstat;
+use rustix::fs::{Stat, fstat};
 
 use super::calls::{Call, Name};
+use super::mapped;
 use super::reconnect::reconnect;
 use crate::open_files::{borrow, list_regular};
 
@@ -88,6 +89,15 @@ impl Drafts {
             Call::Add(name) => self.add(name),
             Call::Rename(from, to) => self.rename(from, to),
             Call::Write(descriptor) => self.write(descriptor),
+            Call::Resize(descriptor, bytes) => match self.unwritten_file(descriptor) {
+                Some((facts, _)) if facts.st_size == bytes => SUCCESS,
+                _ => self.write(descriptor),
+            },
+            Call::Map(descriptor) => match self.unwritten_file(descriptor) {
+                // It is memory that the two share, and a private copy would cut them apart.
+                Some((_, path)) if mapped::is_shared_with_another_program(path) => Ok(None),
+                _ => self.write(descriptor),
+            },
         }
     }
 
@@ -197,12 +207,16 @@ impl Drafts {
         SUCCESS
     }
 
+    fn unwritten_file(&self, descriptor: RawFd) -> Option<(Stat, &Path)> {
+        let descriptor = Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty())?;
+        let facts = fstat(borrow(descriptor)).ok()?;
+        Some((facts, self.unwritten.get(&(facts.st_dev, facts.st_ino))?))
+    }
+
     /// Moves all descriptors of the file to a copy, if it is one that the program has yet to write.
     fn write(&mut self, descriptor: RawFd) -> Outcome {
-        let facts =
-            Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty()).map(|it| fstat(borrow(it)));
-        let Some(Ok(facts)) = facts else { return Ok(None) };
-        let Some(path) = self.unwritten.remove(&(facts.st_dev, facts.st_ino)) else { return Ok(None) };
+        let Some((facts, _)) = self.unwritten_file(descriptor) else { return Ok(None) };
+        let path = self.unwritten.remove(&(facts.st_dev, facts.st_ino)).expect("it is there");
         if !self.all.get(&path).is_some_and(|draft| draft.path.exists()) {
             fs::copy(&path, self.begin(&path, Origin::Copy))?;
         }

@@ -2,12 +2,13 @@
 
 use std::ffi::{OsStr, c_void};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io, ptr};
 
 use rustix::mm::{MsyncFlags, msync};
 
 use super::manifest::{self, name_of};
+use super::start::VARIABLE;
 use crate::open_files::cannot_write;
 
 pub struct Mapping {
@@ -19,7 +20,21 @@ pub struct Mapping {
 
 /// All that are shared and writable.
 pub fn list() -> io::Result<Vec<Mapping>> {
-    Ok(fs::read("/proc/self/maps")?.split(|&byte| byte == b'\n').filter_map(parse).collect())
+    list_of("/proc/self".as_ref())
+}
+
+fn list_of(process: &Path) -> io::Result<Vec<Mapping>> {
+    Ok(fs::read(process.join("maps"))?.split(|&byte| byte == b'\n').filter_map(parse).collect())
+}
+
+/// Whether a process of this machine has such a mapping of the file. Models do not count, since one of an earlier pass may be paused.
+pub fn is_shared_with_another_program(path: &Path) -> bool {
+    let maps_it = |process: &PathBuf| list_of(process).is_ok_and(|all| all.iter().any(|it| it.path == path));
+    let is_no_model = |process: PathBuf| {
+        let variables = fs::read(process.join("environ")).unwrap_or_default();
+        !variables.split(|&byte| byte == 0).any(|it| it.starts_with(VARIABLE.as_bytes()))
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()).filter(maps_it).any(is_no_model)
 }
 
 /// A line such as `7f00-7f80 rw-s 00000000 08:01 1234 /run/series`.

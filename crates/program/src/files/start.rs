@@ -24,7 +24,7 @@ use crate::interception::{intercept, is_own_process, is_shoal, release, unseen};
 use crate::limits::LISTED_PATHS_BYTES;
 
 /// Has the keeper's process number, the name of a [`Start`], and the time of [`since`].
-const VARIABLE: &str = "PMI_SHOAL_SETUP";
+pub(super) const VARIABLE: &str = "PMI_SHOAL_SETUP";
 
 /// Has the [claims](Setup::claims) of the keeper's first set-up. It is also their name on the keeper's shelf.
 pub const CLAIMS: &str = "PMI_SHOAL_CLAIMS";
