@@ -1,7 +1,7 @@
 // A model that knows nothing of Shoal. It learns its size from rank 0, allocates after that, calls MPI inside OpenMP, and saves
 // restart files of its own, in place. It starts at the step in the file `start`, which basin_hook.sh writes.
 //
-// With an argument, rank 0 meets that mishap halfway through writing the restart file of step 60: `crash` once, and `crashes`, `abort` or `exit` each time.
+// With an argument, rank 0 meets that mishap halfway through writing the restart file of step 60: `crash` once, and `crashes`, `abort`, `throw` or `exit` each time.
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
@@ -20,6 +20,8 @@ void meet(const std::string &mishap) {
         raise(SIGSEGV);
     if (mishap == "abort")
         MPI_Abort(MPI_COMM_WORLD, 7);
+    if (mishap == "throw")
+        std::terminate();
     if (mishap == "exit")
         std::exit(9);
 }

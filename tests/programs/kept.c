@@ -1,11 +1,13 @@
 /* A model in the resilient loop that adds up a number from each rank in each step, and prints the sum.
  *
- *   HARM    a word for what VICTIM (1 unless given) does at step 28, once: segv, kill, keeper, stop, thread, abort or exit
- *   WHEN    `always`, `before` the loop or `after` it, in place of that
+ *   HARM    a word for what VICTIM (1 unless given) does at step 28, once: segv, kill, keeper, stop, stop_keeper, thread, abort or exit
+ *   WHEN    `always`, at the `start`, `before` the loop or `after` it, in place of that
  *   SHARE   the rank's number, 1 unless given
- *   READS   rank 0 reads its number from standard input: in `setup`, or in each of the `steps`, or in `some` that have a line
+ *   READS   rank 0 reads its number from standard input: in `setup`, or in each of the `steps`, or in `some` that have a line.
+ *           With `all`, it is the input's size in MiB
  *   ORPHAN  each rank leaves a process that appends to this file
  *   IDLE    the ranks say `ready` at step 25, and count SIGUSR2 until they get SIGUSR1
+ *   SPARES  the program sets SHOAL_SPARES to this
  *   NO_LOOP the program never enters the loop
  * It leaves marks in the working directory. */
 #define _GNU_SOURCE
@@ -35,6 +37,10 @@ static void do_harm(void) {
         MPI_Abort(MPI_COMM_WORLD, 7);
     if (is("HARM", "exit"))
         exit(5);
+    if (is("HARM", "stop_keeper")) {
+        kill(getppid(), SIGSTOP);
+        return;
+    }
     if (is("HARM", "keeper"))
         kill(getppid(), SIGKILL), pause();
     raise(is("HARM", "segv") ? SIGSEGV : is("HARM", "stop") ? SIGSTOP : SIGKILL);
@@ -56,6 +62,8 @@ static int model(void *unused) {
     int step = 0, sum = 0;
     if (is("READS", "setup"))
         read_share();
+    if (is("READS", "all") && rank == 0)
+        share = fread(malloc(1 << 28), 1 << 20, 1 << 8, stdin);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("sum", &sum, 1, MPI_INT);
     while (step < 40) {
@@ -93,6 +101,10 @@ int main(int argc, char **argv) {
     if (argc > 1)
         return printf("usage: %s\n", argv[0]), atoi(argv[1]);
     signal(SIGUSR1, hear), signal(SIGUSR2, hear);
+    if (getenv("SPARES"))
+        setenv("SHOAL_SPARES", getenv("SPARES"), 1);
+    if (is("WHEN", "start"))
+        rank = atoi(getenv("PMI_RANK")), do_harm();
     MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &(int){0});
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 0)

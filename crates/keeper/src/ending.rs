@@ -1,13 +1,14 @@
 //! The ways in which a keeper ends, each of which gives its launcher what the model would have.
 
+use std::convert::Infallible;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use shoal::FailureKind;
 use shoal::link::page::{Word, word};
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::progress::report;
+use shoal::{Failure, FailureKind};
 
 use crate::limits::DEFERENCE;
 use crate::passes::Keeper;
@@ -19,13 +20,15 @@ impl Keeper<'_> {
     pub fn finish(&mut self) -> ! {
         // What the model leaves running is now its launcher's business, and finalizing starts helpers that must be orphans.
         self.orphans = None;
-        let job = self.comm.job();
-        if let Err(failure) = self.post.during(None, || job.finalize(|result| result)) {
-            report(&format!("rank {}: MPI_Finalize: {failure}", self.comm.rank()));
-            self.post.stop_model();
-            (self.hooks.finish_saving)();
-            ending::leave(SURVIVOR_STATUS)
-        }
+        let (job, rank, hooks) = (self.comm.job(), self.comm.rank(), self.hooks);
+        let conclude = |result: Result<(), Failure>| -> Result<(), Infallible> {
+            let Err(failure) = result else { return Ok(()) };
+            report(&format!("rank {rank}: MPI_Finalize: {failure}"));
+            (hooks.finish_saving)();
+            // After a mere exit, idle spares would wait for a silent keeper as they do in an outage.
+            job.abort(SURVIVOR_STATUS)
+        };
+        let Ok(()) = self.post.during(None, || job.finalize(conclude));
         let ending = loop {
             match self.post.model.as_ref().and_then(|model| model.ending) {
                 Some(ending) => break ending,

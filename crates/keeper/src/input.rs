@@ -250,10 +250,11 @@ impl Feeder {
         if let (Beyond::Unknown(why), []) = (self.beyond, rest) {
             pipe.obstacle.get_or_insert(why);
         }
-        match (pipe.obstacle, rest.split_inclusive(|&byte| byte == b'\n').next()) {
+        let page = &rest[..rest.len().min(PAGE_BYTES)];
+        match (pipe.obstacle, page.split_inclusive(|&byte| byte == b'\n').next()) {
             (Some(why), _) if pipe.has_tripwire => return Err(crate::Error::Final(why.into())),
             (Some(_), _) => pipe.has_tripwire = writer.write(b" ")? == 1,
-            (None, Some(line)) => pipe.fed += writer.write(&line[..line.len().min(PAGE_BYTES)])?,
+            (None, Some(line)) => pipe.fed += writer.write(line)?,
             (None, None) if self.beyond == Beyond::End => pipe.writer = None,
             (None, None) => {}
         }

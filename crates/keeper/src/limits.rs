@@ -23,6 +23,10 @@ pub const NOTICE_PERIOD: Duration = Duration::from_secs(60);
 /// How long a model that has begun to end may take, before its keeper votes without its status. It may be writing a core.
 pub const ENDING_TIME: Duration = Duration::from_secs(6);
 
+/// How long a model may stay stopped in start-up, where no other can find that out. It is counted in such ticks.
+pub const STALL: Duration = Duration::from_secs(7);
+pub const STALL_TICK: Duration = Duration::from_millis(100);
+
 /// How long a model has to save its output once the job has failed.
 pub const SAVING_TIME: Duration = Duration::from_millis(1500);
 

@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rustix::io::{FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
@@ -19,6 +20,7 @@ use shoal_pmi::pmi1::StatusChannel;
 
 use crate::birth::Variables;
 use crate::input::Input;
+use crate::limits::STALL;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Session, Stage};
 use crate::signals::Signals;
@@ -56,6 +58,10 @@ pub struct Model {
     pub has_entered_loop: bool,
     /// What it has reported, and now waits to be killed for.
     pub report: Option<Reason>,
+    /// `None` unless it is stopped.
+    stopped_for: Option<Duration>,
+    /// Whether other ranks would wait for it, and the job has time limits.
+    may_stall: bool,
 }
 
 impl Model {
@@ -95,6 +101,8 @@ impl Model {
             phase: if welcome.is_restartable { Phase::Restartable } else { Phase::Before },
             has_entered_loop: false,
             report: None,
+            stopped_for: None,
+            may_stall: comm.size() > 1 && comm.has_timeouts(),
         })
     }
 
@@ -105,11 +113,19 @@ impl Model {
 
     /// Also reaps the orphans that the keeper has adopted.
     pub fn reap(&mut self) {
-        while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+        let options = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
+        while let Ok(Some((pid, status))) = process::wait(options) {
             if Some(pid) == self.pid() {
-                self.ending = Some(ExitStatus::from_raw(status.as_raw()));
+                self.stopped_for = status.stopped().then_some(Duration::ZERO);
+                self.ending =
+                    (status.exited() || status.signaled()).then(|| ExitStatus::from_raw(status.as_raw()));
             }
         }
+    }
+
+    /// The clock of a model that is stopped before its job's failure detector runs.
+    pub fn stall(&mut self) -> Option<&mut Duration> {
+        self.stopped_for.as_mut().filter(|_| self.may_stall && self.session.stage < Stage::Running)
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -199,6 +215,9 @@ impl Model {
                 silent(Kind::Exit, ending.code()?).filter(|_| !ending.success())
             }
             (Some(ending), _) if stage != Stage::Finalized => Some(Reason::of_ending(&self.name, ending)),
+            _ if self.stopped_for >= Some(STALL) => {
+                Some(Reason::new(Kind::FailedStart, format!("{} stayed stopped in start-up", self.name)))
+            }
             _ => self.report.clone(),
         }
     }

@@ -18,7 +18,7 @@ use shoal_os::process::thread_with_stack;
 
 use crate::birth::Births;
 use crate::input::{Input, Recording};
-use crate::limits::{ENDING_TIME, SAVING_TIME, STACK_BYTES};
+use crate::limits::{ENDING_TIME, SAVING_TIME, STACK_BYTES, STALL_TICK};
 use crate::model::{Model, Phase};
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Pairs, Stage};
@@ -56,6 +56,9 @@ impl Post {
 
     /// Sleeps until something happens, or until `deadline`, and attends to it.
     pub fn step(&mut self, deadline: Option<Instant>) {
+        let start = Instant::now();
+        let tick = self.model.as_mut().and_then(Model::stall).map(|_| start + STALL_TICK);
+        let deadline = deadline.into_iter().chain(tick).min();
         let model = self.model.as_ref();
         let is_fed = model.is_some_and(|it| it.ending.is_none()) && self.finding.is_none();
         let feeding = self.input.feeder().filter(|_| is_fed).and_then(|it| it.interest());
@@ -71,6 +74,10 @@ impl Post {
         let timeout = deadline.and_then(|it| Timespec::try_from(it - Instant::now()).ok());
         let _ = poll(&mut watched, timeout.as_ref());
         let is_link_ready = !watched[0].revents().is_empty();
+        if let Some(stall) = self.model.as_mut().and_then(Model::stall) {
+            // A suspension of the keeper too uses none of the time.
+            *stall += start.elapsed().min(STALL_TICK);
+        }
 
         let _ = rustix::io::read(&self.bell, &mut [0; size_of::<u64>()]);
         if self.signals.pass_on(self.model.as_ref().and_then(Model::pid)) {

@@ -15,6 +15,7 @@ use std::time::Instant;
 use std::{env, fs};
 
 use serde::{Deserialize, Serialize};
+use shoal::init::settings::Settings;
 use shoal::link::page::{Welcome, Word, word};
 use shoal::{Communicator, link};
 
@@ -141,6 +142,7 @@ impl<'job> Keeper<'job> {
             has_spare_keeper: comm.is_replacement(),
             is_restartable: self.history.has_entered_loop || restarts().is_some(),
             has_restarts: restarts().is_some(),
+            spares: Settings::from_env().map_or(0, |it| it.spares),
             site: comm.site(),
         };
         let has_entered_loop = self.history.has_entered_loop;

@@ -5,6 +5,7 @@ use std::process::ExitStatus;
 
 use serde::{Deserialize, Serialize};
 use shoal::progress::ending::SURVIVOR_STATUS;
+use signal_hook::consts::{SIGABRT, SIGKILL};
 
 /// Ranks see different things. Of these, a later one is likelier to be the cause of an earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,7 +57,12 @@ impl Reason {
         };
         let name =
             signal_hook::low_level::signal_name(signal).map_or(format!("signal {signal}"), String::from);
-        let kind = if signal == signal_hook::consts::SIGKILL { Kind::Kill } else { Kind::Crash };
+        let kind = match signal {
+            SIGKILL => Kind::Kill,
+            // It comes of `abort`, a failed assertion or an uncaught exception. A restart could hide that.
+            SIGABRT if crate::restarts().is_some() => Kind::Abort,
+            _ => Kind::Crash,
+        };
         Self { kind, text: format!("{who} was killed by {name}"), status: 128 + signal }
     }
 

@@ -72,6 +72,25 @@ fn a_model_that_stays_stopped_is_started_again() {
 }
 
 #[test]
+fn so_is_one_that_is_stopped_before_mpi_init() {
+    assert_recovers(&kept(&Site::new(), "HARM=stop WHEN=start").run(), "stayed stopped in start-up");
+}
+
+#[test]
+fn idle_spares_do_not_wait_for_a_keeper_that_is_stopped_after_the_loop() {
+    assert_refused(
+        "HARM=stop_keeper WHEN=after shoal run --layout 3x1 --spares 1 --timeout 60 -- $MODEL",
+        "finalize failed",
+    );
+}
+
+#[test]
+fn spares_that_the_program_asks_for_too_late_do_not_work_as_ranks() {
+    assert_refused("SPARES=1 shoal run -n 4 -- $MODEL", "set it before the program starts");
+    assert_prints("SPARES=1 SHOAL_SPARES=1 shoal run -n 4 -- $MODEL", &["sum 120"]);
+}
+
+#[test]
 fn a_lost_keeper_needs_a_spare() {
     assert_recovers(
         &kept(&Site::new(), "HARM=keeper").options("--spares 1").run(),
@@ -228,6 +247,12 @@ fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
 #[test]
 fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
     assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);
+}
+
+#[test]
+fn a_large_input_with_no_lines_is_given_again_in_good_time() {
+    let line = "head -c 200M /dev/zero | READS=all HARM=kill shoal run --layout 3x1 $MODEL";
+    assert_prints(line, &["going on from", "sum 8080"]);
 }
 
 #[test]

@@ -106,7 +106,9 @@ fn a_suspension_of_the_whole_job_uses_no_restart() {
 
 #[test]
 fn the_programs_own_abort_or_status_is_final() {
-    for (mishap, complaint, status) in [("abort", "MPI_Abort", 7), ("exit", "exited with status 9", 9)] {
+    for (mishap, complaint, status) in
+        [("abort", "MPI_Abort", 7), ("throw", "SIGABRT", 134), ("exit", "exited with status 9", 9)]
+    {
         let run = fails(mishap, "--restarts 3 --spares 2", "", "start", complaint);
         assert_eq!(run.status.code(), Some(status), "{run}");
     }

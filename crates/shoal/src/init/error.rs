@@ -33,6 +33,10 @@ pub enum StartupError {
     #[error("SHOAL_SPARES is {spares}, which leaves no ranks in a job of {size}")]
     OnlySpares { spares: usize, size: usize },
     #[error(
+        "the program has set SHOAL_SPARES after its keeper had started the job; set it before the program starts"
+    )]
+    LateSpares,
+    #[error(
         "{name} is `{first}` on rank 0, but `{own}` on rank {rank} on node {node}; give every process the same"
     )]
     OtherTerms { name: &'static str, first: String, own: String, rank: usize, node: String },

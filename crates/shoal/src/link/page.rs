@@ -48,6 +48,8 @@ pub struct Welcome {
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.
     pub has_restarts: bool,
+    /// `SHOAL_SPARES`, as the keeper has found it.
+    pub spares: usize,
     /// What it has from the keepers' job.
     pub site: Site,
 }

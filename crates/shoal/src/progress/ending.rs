@@ -126,16 +126,17 @@ pub fn tell_of_models_start() {
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
-    let status_channel = StatusChannel::from_env().filter(|_| launcher != Launcher::Other).map(Mutex::new);
+    let mut status_channel = StatusChannel::from_env().filter(|_| launcher != Launcher::Other);
+    // A launcher excuses a newcomer whose number it has not heard. Once the channel is shared, a word is dropped if it is busy.
+    status_channel.iter_mut().for_each(|channel| channel.tell(Status::Joined(process)));
     MEMBER.get_or_init(|| Member {
         runtime: Arc::downgrade(runtime),
         name,
         processes,
         launcher,
-        status_channel,
+        status_channel: status_channel.map(Mutex::new),
         task: Task::find(processes > 1),
     });
-    tell(Status::Joined(process));
     exit::watch(on_exit, on_fatal_signal);
 }
 

@@ -56,6 +56,10 @@ impl Job {
         init::rank_monitor::watch_startup();
         let settings = match (Settings::from_env(), link::welcome()) {
             (settings, None) => settings.inspect_err(|_| init::defer_to_rank_0()),
+            // The processes that it means for spares would work as ranks.
+            (Ok(settings), Some(welcome)) if ![0, welcome.spares].contains(&settings.spares) => {
+                return Err(Error::startup(init::StartupError::LateSpares));
+            }
             (settings, Some(welcome)) => settings.map(|it| it.under_keeper(&welcome.site.addresses)),
         };
         let settings = settings.map_err(Error::startup)?;
