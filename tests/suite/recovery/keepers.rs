@@ -87,7 +87,7 @@ fn idle_spares_do_not_wait_for_a_keeper_that_is_stopped_after_the_loop() {
 #[test]
 fn spares_that_the_program_asks_for_too_late_do_not_work_as_ranks() {
     assert_refused("SPARES=1 shoal run -n 4 -- $MODEL", "set it before the program starts");
-    assert_prints("SPARES=1 SHOAL_SPARES=1 shoal run -n 4 -- $MODEL", &["sum 120"]);
+    assert_prints("SPARES=1 shoal run -n 3 --spares 1 -- $MODEL", &["sum 120"]);
 }
 
 #[test]
@@ -138,6 +138,13 @@ fn a_crash_is_outlived_behind_a_wrapper_under_hydra_and_in_a_scripts_second_prog
         "shoal run --layout 3x1 --respawn -- sh -c '$MODEL && SHARE=2 HARM=kill $MODEL'",
         &["sum 120", "sum 240"],
     );
+}
+
+#[test]
+fn a_pipeline_hides_no_abort_from_an_mpirun_that_lets_survivors_go_on() {
+    for harm in ["HARM=abort", "HARM=exit", "HARM=segv WHEN=always", "HARM=keeper"] {
+        assert_refused(&format!("{harm} $MPIRUN -n 3 sh -c '$MODEL | cat'"), "the launcher might miss");
+    }
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub(crate) struct Task {
     pub is_wrapper: bool,
     /// A wrapper that is no pipeline does not. It gets the program's status, and may act on it.
     pub hides_crashes: bool,
+    /// Whether its launcher overlooks an abort, whose status a pipeline then hides.
+    pub hides_aborts: bool,
 }
 
 /// A signal that gives the job a status other than 0.
@@ -50,10 +52,10 @@ impl Task {
         } else if may_overlook_signals(&daemon) {
             // In that mode it overlooks `PMIx_Abort` too.
             let lever = Lever::new(&daemon, Signal::TERM, needs_filter)?;
-            Some(Self { lever, is_wrapper, hides_crashes: true })
+            Some(Self { lever, is_wrapper, hides_crashes: true, hides_aborts: is_piped })
         } else {
             let lever = Lever::new(&task, Signal::KILL, needs_filter).filter(|_| is_wrapper)?;
-            Some(Self { lever, is_wrapper, hides_crashes: is_piped })
+            Some(Self { lever, is_wrapper, hides_crashes: is_piped, hides_aborts: false })
         }
     }
 }

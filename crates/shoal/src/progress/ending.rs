@@ -432,6 +432,9 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
         let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
         thread::sleep((SAVING_TIME + spread).saturating_sub(start.elapsed()));
     }
+    if let Some(task) = member.task.filter(|task| task.hides_aborts && origin == Origin::Here) {
+        task.lever.pull("the job was aborted");
+    }
     if let Some(mut pmi) = member.take_pmi() {
         match member.launcher {
             Launcher::Shoal => pmi.abort(status),
