@@ -1,9 +1,15 @@
 ! The twin of tests/programs/forced.c. With SUM_IN_PRINT, each step calls MPI in the list of a PRINT.
 #define COUNTED call count_call; call
 module forced_model
+  use iso_c_binding, only: c_int
   use mpi_f08
   implicit none
   integer :: rank, ranks, calls = 0
+  interface
+    integer(c_int) function getppid() bind(c)
+      import c_int
+    end function
+  end interface
 contains
   integer function setting(name)
     character(*), intent(in) :: name
@@ -19,7 +25,9 @@ contains
     calls = calls + 1
     if (is_spare) return
     if (calls /= setting('CRASH_AT')) return
-    if (rank == setting('VICTIM')) call kill(getpid(), 9)
+    if (rank /= setting('VICTIM')) return
+    if (setting('WITH_KEEPER') == 1) call kill(getppid(), 9)
+    call kill(getpid(), 9)
   end subroutine
 
   integer function global_sum(level)

@@ -1,4 +1,4 @@
-! Rank 1 crashes in the resilient loop. What is protected is a loop's counter and a section with gaps.
+! Rank 1 is lost with its keeper in the resilient loop. What is protected is a loop's counter and a section with gaps.
 program resilient
 #include "binding.inc"
   external :: model
@@ -12,6 +12,10 @@ subroutine model
 #include "binding.inc"
   integer :: step, first, cells(2, 50), total, rank, ierror
   logical :: replacement
+  interface
+    integer function getppid() bind(c)
+    end function
+  end interface
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, ierror)
   call MPIX_Is_replacement(replacement, ierror)
   step = 0
@@ -21,7 +25,7 @@ subroutine model
   first = step + 1
   do step = first, 30
     if (step == 25) call MPIX_Checkpoint_wait(ierror)
-    if (step == 25 .and. rank == 1 .and. .not. replacement) call kill(getpid(), 9)
+    if (step == 25 .and. rank == 1 .and. .not. replacement) call kill(getppid(), 9)
     cells(2, :) = cells(2, :) + step
     call MPI_Allreduce(sum(cells), total, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
     if (mod(step, 10) == 0) call MPIX_Checkpoint_commit(ierror)

@@ -1,5 +1,5 @@
 /* A resilient model that reads `forcing`, appends to `log` and writes `records` through MPI-IO. It never flushes or syncs.
- * tests/fortran/forced.F90 is its twin. In the first pass, rank VICTIM crashes before its call number CRASH_AT. If that is odd, so does its keeper.
+ * tests/fortran/forced.F90 is its twin. In the first pass, rank VICTIM crashes before its call number CRASH_AT. With WITH_KEEPER, so does its keeper.
  * With HAS_HEADER, it opens `forcing` before the loop, and reads a line of it there.
  */
 #include "victims.h"
@@ -7,7 +7,7 @@
 static void count_call(void) {
     static int calls;
     if (getenv("CRASH_AT") && ++calls == atoi(getenv("CRASH_AT")) && rank == atoi(getenv("VICTIM")) && !has_restarted())
-        calls % 2 ? lose_own_rank() : (void)raise(SIGKILL);
+        getenv("WITH_KEEPER") ? lose_own_rank() : (void)raise(SIGKILL);
 }
 
 #define CALL(call) (count_call(), call)

@@ -86,7 +86,7 @@ impl Site {
 fn has_only_a_finished_checkpoint(directory: &str) -> String {
     let is_alone = |path| format!("[ $(ls -d '{directory}'/{path} | wc -l) = 1 ]");
     let tests = ["*", "*/[0-9]*/", "finished-*/*/confirmed"].map(is_alone).join(" && ");
-    format!("{{ {tests} || ! find '{directory}'; }}")
+    format!("{{ {tests} || {{ find '{directory}'; false; }}; }}")
 }
 
 /// The setting that loads frail_disk.c.

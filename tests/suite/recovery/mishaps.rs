@@ -42,13 +42,15 @@ fn assert_reference_output(site: &Site, run: &Run) {
     assert_eq!(fs::read(site.path("records")).unwrap(), records, "{run}");
 }
 
-/// Returns whether the model has that many calls.
+/// The model crashes alone, and then with its keeper, which takes a spare. Returns whether it has that many calls.
 fn crash_before_call(model: &Program, call: usize, victim: usize) -> bool {
-    let site = site_with_forcing();
-    let job = site.job(&format!("CRASH_AT={call} VICTIM={victim}"), model, "");
-    let run = job.layout("3x1").options("--spares 1").run();
-    assert_reference_output(&site, &run);
-    run.stderr.contains("going on from")
+    ["", "WITH_KEEPER=1"].map(|extent| {
+        let site = site_with_forcing();
+        let job = site.job(&format!("CRASH_AT={call} VICTIM={victim} {extent}"), model, "");
+        let run = job.layout("3x1").options("--spares 1").run();
+        assert_reference_output(&site, &run);
+        run.stderr.contains("going on from")
+    }) == [true; 2]
 }
 
 /// Leaves each file as it was when it was last synced.
@@ -130,7 +132,7 @@ fn fortran_recovers_with_its_checks_a_static_runtime_or_the_address_sanitizer() 
     }
     let site = site_with_forcing();
     let model = in_fortran("forced-sanitized", "-fsanitize=address");
-    let job = site.job("CRASH_AT=17 VICTIM=1 ASAN_OPTIONS=detect_leaks=0", &model, "");
+    let job = site.job("CRASH_AT=17 VICTIM=1 WITH_KEEPER=1 ASAN_OPTIONS=detect_leaks=0", &model, "");
     assert_reference_output(&site, &job.layout("3x1").options("--spares 1").run());
 }
 
@@ -141,7 +143,7 @@ fn input_from_before_the_loop_is_right_whether_each_pass_rewinds_it_or_not() {
             let site = site_with_forcing();
             let forcing = fs::read_to_string(site.path("forcing")).unwrap();
             fs::write(site.path("forcing"), format!("999\n{forcing}")).unwrap();
-            let job = site.job(&format!("CRASH_AT=17 VICTIM=1 HAS_HEADER=1 {habit}"), &model, "");
+            let job = site.job(&format!("CRASH_AT=17 VICTIM=1 WITH_KEEPER=1 HAS_HEADER=1 {habit}"), &model, "");
             let run = job.layout("3x1").options("--spares 1").run();
             assert!(run.stderr.contains("going on from"), "{run}");
             assert_reference_output(&site, &run);

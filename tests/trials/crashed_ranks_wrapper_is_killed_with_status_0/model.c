@@ -1,8 +1,9 @@
-/* Prints a line for each step. Rank 0 crashes once, after it has committed step 5. */
+/* Prints a line for each step. Rank 0 is lost once with its keeper, after it has committed step 5. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <unistd.h>
 
 static int model(void *unused) {
     int rank, step = 0;
@@ -10,7 +11,7 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     while (step < 10) {
         if (rank == 0 && step == 5 && open("crashed", O_CREAT | O_EXCL, 0600) >= 0)
-            raise(SIGKILL);
+            kill(getppid(), SIGKILL), pause();
         step++;
         if (rank == 0)
             printf("step %d\n", step);

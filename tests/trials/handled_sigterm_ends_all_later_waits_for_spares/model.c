@@ -1,4 +1,4 @@
-/* Takes SIGTERM for a warning, and goes on. Rank 1 crashes once the file `crash` exists. */
+/* Takes SIGTERM for a warning, and goes on. Rank 1 is lost with its keeper once the file `crash` exists. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -14,7 +14,7 @@ static int model(void *unused) {
         puts("ready");
     while (rank == 1 && access("crashed", F_OK) != 0) {
         if (rename("crash", "crashed") == 0)
-            raise(SIGKILL);
+            kill(getppid(), SIGKILL), pause();
         usleep(10000);
     }
     MPI_Barrier(MPI_COMM_WORLD);

@@ -1,4 +1,4 @@
-/* Prints a line for each step. Rank 0 is stopped once, after it has committed step 5. */
+/* Prints a line for each step. Rank 0 is stopped once with its keeper, after it has committed step 5. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
@@ -11,9 +11,8 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     while (step < 10) {
         if (rank == 0 && step == 5 && (file = open("paused", O_WRONLY | O_CREAT | O_EXCL, 0600)) >= 0)
-            dprintf(file, "%d\n", getpid()), close(file), raise(SIGSTOP), MPI_Barrier(MPI_COMM_WORLD);
-        else
-            MPI_Barrier(MPI_COMM_WORLD);
+            dprintf(file, "%d %d\n", getpid(), getppid()), close(file), kill(getppid(), SIGSTOP), raise(SIGSTOP);
+        MPI_Barrier(MPI_COMM_WORLD);
         step++;
         if (rank == 0)
             printf("step %d\n", step);

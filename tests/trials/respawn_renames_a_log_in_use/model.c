@@ -1,8 +1,9 @@
-/* Only rank 0 prints. Rank 2 crashes once. */
+/* Only rank 0 prints. Rank 2 is lost once with its keeper. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <unistd.h>
 
 static int model(void *unused) {
     int rank, step = 0;
@@ -10,7 +11,7 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     while (step < 10) {
         if (rank == 2 && step == 5 && open("crashed", O_CREAT | O_EXCL, 0600) >= 0)
-            raise(SIGKILL);
+            kill(getppid(), SIGKILL), pause();
         step++;
         if (rank == 0)
             printf("step %d\n", step);

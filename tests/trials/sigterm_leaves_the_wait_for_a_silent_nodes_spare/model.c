@@ -11,7 +11,7 @@ static int model(void *unused) {
     int rank, step = 0, ends = 0;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
-    printf("rank %d is %d\n", rank, getpid());
+    printf("rank %d is %d %d\n", rank, getppid(), getpid());
     while (!ends) {
         usleep(20000);
         ends = must_end;
