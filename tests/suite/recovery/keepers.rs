@@ -206,9 +206,9 @@ fn each_start_gets_what_the_set_up_has_read_from_standard_input() {
 #[test]
 fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     assert_prints("seq 40 | READS=steps shoal run --layout 3x1 $MODEL", &["sum 900"]);
-    for harm in ["HARM=kill", "HARM=keeper VICTIM=0"] {
+    for habit in ["HARM=kill READS=steps", "HARM=keeper VICTIM=0 READS=steps", "HARM=kill READS=some"] {
         assert_refused(
-            &format!("seq 40 | {harm} READS=steps shoal run --layout 3x1 --spares 1 $MODEL"),
+            &format!("seq 40 | {habit} shoal run --layout 3x1 --spares 1 $MODEL"),
             "what the steps have read from standard input",
         );
     }
@@ -218,9 +218,7 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!(
-            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
-        ),
+        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
         &["going on from", "sum 57"],
     );
 }

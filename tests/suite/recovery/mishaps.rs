@@ -143,7 +143,8 @@ fn input_from_before_the_loop_is_right_whether_each_pass_rewinds_it_or_not() {
             let site = site_with_forcing();
             let forcing = fs::read_to_string(site.path("forcing")).unwrap();
             fs::write(site.path("forcing"), format!("999\n{forcing}")).unwrap();
-            let job = site.job(&format!("CRASH_AT=17 VICTIM=1 WITH_KEEPER=1 HAS_HEADER=1 {habit}"), &model, "");
+            let job =
+                site.job(&format!("CRASH_AT=17 VICTIM=1 WITH_KEEPER=1 HAS_HEADER=1 {habit}"), &model, "");
             let run = job.layout("3x1").options("--spares 1").run();
             assert!(run.stderr.contains("going on from"), "{run}");
             assert_reference_output(&site, &run);

@@ -38,13 +38,7 @@ fn a_commit_fails_if_a_stream_has_lost_a_buffer() {
 
 #[test]
 fn a_commit_fails_if_it_cannot_write_out_a_unit() {
-    // The model's limit on sizes would stop the record of the proof first.
-    let run = Site::new()
-        .job("SHOAL_PROOF=off", &in_fortran(), "10 full")
-        .layout("3x1")
-        .options("--spares 1")
-        .run();
-    assert_failed(&run, "series: File too large");
+    assert_failed(&run(&Site::new(), &in_fortran(), "10 full"), "series: File too large");
 }
 
 #[test]
@@ -277,6 +271,16 @@ fn a_unit_that_was_read_to_its_end_may_be_closed_or_appended_to() {
 }
 
 #[test]
+fn a_read_of_a_pipe_shows_even_if_fortrans_buffer_supplies_it() {
+    for lines in [4, 500] {
+        assert_failed(
+            &run_habit(&format!("sips < <(seq {lines})")),
+            "what the steps have read from standard input",
+        );
+    }
+}
+
+#[test]
 fn each_pass_may_read_a_pipe_that_was_empty_from_the_start() {
     assert_eq!(run_habit("sips < <(true)").value("level"), "0");
     assert_eq!(run_habit("namelist < <(true)").value("level"), "0");
@@ -293,7 +297,10 @@ fn each_pass_may_open_a_unit_on_the_null_device() {
 #[test]
 fn a_rank_that_was_left_out_ends_before_it_can_create_a_file_anew() {
     let run = recovers_with_whole_series(&in_c(), "pause_and_recreate");
-    assert!(run.stderr.contains("rank 0: MPIX_Run_resilient: "), "{run}");
+    assert!(
+        run.stderr.contains("rank 0: MPIX_Run_resilient: agree failed: rank 0 on node node0 was left out"),
+        "{run}"
+    );
 }
 
 #[test]
