@@ -1,7 +1,8 @@
 //! What a program does to its files before the loop is done again in each pass, and must not harm what the loop has written.
 
 use std::fs;
-use std::os::fd::AsRawFd;
+use std::io::Read;
+use std::process::{Command, Stdio};
 
 use shoal_tests::{Program, Run, built, repository};
 
@@ -129,14 +130,14 @@ fn a_series_outlives_the_commands_of_its_writers_set_up() {
 fn a_repeated_set_up_shares_the_memory_that_another_program_has_mapped() {
     let site = Site::new();
     fs::write(site.path("board"), [0]).unwrap();
-    let board = fs::File::options().read(true).write(true).open(site.path("board")).unwrap();
-    let access = libc::PROT_READ | libc::PROT_WRITE;
-    // SAFETY: the mapping is new, and is never used.
-    let start =
-        unsafe { libc::mmap(std::ptr::null_mut(), 1, access, libc::MAP_SHARED, board.as_raw_fd(), 0) };
-    assert_ne!(start, libc::MAP_FAILED);
+    let script = "import mmap, sys; f = open(sys.argv[1], 'r+b'); m = mmap.mmap(f.fileno(), 0); print(flush=True); sys.stdin.read()";
+    let mut monitor = Command::new("python3");
+    monitor.args(["-c", script]).arg(site.path("board")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut monitor = monitor.spawn().unwrap();
+    monitor.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     assert_whole(&site, "out/series", "counts", &run(&site, "SHOAL_PROOF=off", "counts", ""));
     assert_eq!(fs::read(site.path("board")).unwrap(), [2 * 3], "each of three ranks starts twice");
+    assert!(monitor.wait().unwrap().success());
 }
 
 #[test]
