@@ -279,6 +279,16 @@ fn sums_over_threads_and_wildcards_end_no_job() {
 }
 
 #[test]
+fn wildcards_end_no_job_though_one_sender_is_nearly_always_first() {
+    let model = Model(Program::fortran("drifters", "tests/programs/drifters.c"), String::new());
+    for crash in ["17", "19", "28"] {
+        let run = model.run("", crash);
+        assert!(run.status.success() && run.stderr.contains("going on from checkpoint"), "{run}");
+        assert_eq!(run.value("result"), model.run("", "0").value("result"));
+    }
+}
+
+#[test]
 fn memory_that_an_array_has_left_between_two_commits_proves_nothing_against_it() {
     for crash in ["CRASHES=12", "CRASHES=13", "CRASHES=14"] {
         c().assert_right(crash, "allocates names_again");

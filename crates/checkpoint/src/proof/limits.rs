@@ -32,7 +32,12 @@ pub const CHANGES_IN_A_RACE: u64 = 16;
 
 /// In a repeated pass, each of the first calls waits for a random time, so that messages come in another order.
 pub const SHAKEN_CALLS: u32 = 200;
-pub const LONGEST_SHAKE: Duration = Duration::from_millis(2);
+pub const GENTLE_SHAKE: Duration = Duration::from_millis(2);
+
+/// In a race, each further pass may wait so many times as long, up to a limit for one call, and one for the pass.
+pub const SHAKE_GROWTH: u32 = 8;
+pub const HARDEST_SHAKE: Duration = Duration::from_millis(250);
+pub const HARD_SHAKES_IN_ALL: Duration = Duration::from_secs(1);
 
 /// One repeated pass waits until a clock that counts seconds has moved.
 pub const COARSE_TICK: Duration = Duration::from_millis(1100);

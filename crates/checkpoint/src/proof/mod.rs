@@ -15,6 +15,7 @@ mod digest;
 mod known;
 mod limits;
 mod record;
+mod shake;
 mod verdict;
 mod watch;
 
@@ -31,6 +32,7 @@ use self::digest::Digest;
 use self::known::Known;
 use self::limits::REHEARSALS;
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
+use self::shake::Shaker;
 use self::verdict::{Verdict, first_of};
 pub use self::watch::{is_watching, note_race};
 use crate::checkpoints::Checkpoints;
@@ -53,8 +55,7 @@ pub(crate) struct Proof<'job> {
     due: Option<Rehearsal>,
     /// Whether this rank has said that all may start again. It ends once all have said so.
     readiness: Option<Shipment<'job>>,
-    /// How many fresh passes have been held to the record before this one.
-    earlier_passes: u32,
+    shaker: Shaker,
     /// The program's calls since the pass began or last committed, while it has been watched.
     calls: u32,
     /// The checkpoint that was last committed or restored.
@@ -145,7 +146,7 @@ impl<'job> Proof<'job> {
             rehearsal: None,
             due: None,
             readiness: None,
-            earlier_passes,
+            shaker: Shaker::new(earlier_passes),
             calls: 0,
             number: image.map_or(0, Image::number),
             arrays: Known::default(),

@@ -8,11 +8,10 @@ use std::time::Instant;
 use shoal::link;
 
 use super::counters::{self, Find};
-use super::limits::{AGREEING_PASSES, COARSE_TICK, LONGEST_SHAKE, READY_POLL, READY_WAIT, SHAKEN_CALLS};
+use super::limits::{READY_POLL, READY_WAIT};
 use super::record::{Lessons, Moment, Rehearsal};
 use super::verdict::is_repeat_due;
 use super::{Proof, Stage};
-use crate::draw_id;
 use crate::error::Result;
 
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
@@ -77,11 +76,7 @@ impl Proof<'_> {
     }
 
     fn check_call(&mut self, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
-        let is_shaken = self.earlier_passes > 0 && self.calls <= SHAKEN_CALLS;
-        if is_shaken {
-            let is_slow = self.calls == 1 && self.earlier_passes == AGREEING_PASSES - 1;
-            sleep(if is_slow { COARSE_TICK } else { LONGEST_SHAKE / 1000 * (draw_id() % 1000) as u32 });
-        }
+        let is_shaken = self.shaker.shake(self.calls);
         let was_ready = self.readiness.is_some();
         if !was_ready {
             let changed = counters::read(&mut self.counters, find);

@@ -1,0 +1,44 @@
+/* usage: model MISTAKE STEP [lost]    Twenty steps, with a commit after every fifth.
+ * Rank 1 dies once, after that step, and with `lost` takes its keeper along. No mistake's variable is protected. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static char **words;
+
+static int makes(const char *mistake) { return !strcmp(words[1], mistake); }
+
+static int model(void *context) {
+    (void)context;
+    int rank, step = 0;
+    long level = 0, inflow = 0, days = 0;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    MPIX_Checkpoint_protect("level", &level, 1, MPI_LONG);
+    while (step < 20) {
+        MPI_Barrier(MPI_COMM_WORLD);
+        inflow += makes("always") || (makes("once") && step == 2) || (makes("on_rank_1") && rank == 1);
+        level += 100 + inflow;
+        if (makes("late") && step % 5 == 4)
+            level += ++days;
+        if (++step % 5 == 0 && step < 20)
+            MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+        if (rank == 1 && step == atoi(words[2]) && mkdir("died", 0700) == 0)
+            kill(words[3] ? getppid() : getpid(), SIGKILL), pause();
+    }
+    MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 0)
+        printf("result %ld\n", level);
+    return MPI_SUCCESS;
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    words = argv;
+    MPIX_Run_resilient(model, NULL);
+    return MPI_Finalize();
+}
