@@ -2,20 +2,26 @@
 
 use std::time::Duration;
 
+use shoal::Communicator;
+
 use super::limits::{
-    AGREEING_PASSES, COARSE_TICK, GENTLE_SHAKE, HARD_SHAKES_IN_ALL, HARDEST_SHAKE, SHAKE_GROWTH, SHAKEN_CALLS,
+    AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, COARSE_TICK, GENTLE_SHAKE, HARD_SHAKES_IN_ALL, HARDEST_SHAKE,
+    SHAKE_GROWTH, SHAKEN_CALLS,
 };
 use crate::draw_id;
 
 pub struct Shaker {
     /// How many fresh passes have been held to the record before this one.
     earlier_passes: u32,
+    /// This rank's place among the ranks, from 0 for the first to 1 for the last.
+    place: f64,
     slept: Duration,
 }
 
 impl Shaker {
-    pub fn new(earlier_passes: u32) -> Self {
-        Self { earlier_passes, slept: Duration::ZERO }
+    pub fn new(earlier_passes: u32, comm: &Communicator) -> Self {
+        let place = comm.rank() as f64 / (comm.size() - 1).max(1) as f64;
+        Self { earlier_passes, place, slept: Duration::ZERO }
     }
 
     /// Sleeps before the program's call of that number, which counts from 1. Returns whether that call is among the shaken.
@@ -24,10 +30,19 @@ impl Shaker {
             return false;
         }
         let is_tick = call == 1 && self.earlier_passes == AGREEING_PASSES - 1;
-        let delay = if is_tick { COARSE_TICK } else { self.longest() / 1000 * (draw_id() % 1000) as u32 };
+        let delay = if is_tick { COARSE_TICK } else { self.longest().mul_f64(self.share()) };
         self.slept += delay;
         std::thread::sleep(delay);
         true
+    }
+
+    /// Random delays may leave a few ranks in one order by chance. So the last two passes line them up, once each way.
+    fn share(&self) -> f64 {
+        match AGREEING_PASSES_IN_A_RACE.saturating_sub(self.earlier_passes) {
+            2 => self.place,
+            1 => 1.0 - self.place,
+            _ => (draw_id() % 1000) as f64 / 1000.0,
+        }
     }
 
     /// Only a race has more than [`AGREEING_PASSES`]. There a rank that is always first must be held back until another passes it.
