@@ -38,7 +38,7 @@ pub const SHAKEN_CALLS: u32 = 200;
 pub const GENTLE_SHAKE: Duration = Duration::from_millis(2);
 
 /// In a race, each further pass may wait so many times as long, up to a limit for one call, and one for the pass.
-pub const SHAKE_GROWTH: u32 = 8;
+pub const SHAKE_GROWTH: u32 = 12;
 pub const HARDEST_SHAKE: Duration = Duration::from_millis(250);
 pub const HARD_SHAKES_IN_ALL: Duration = Duration::from_secs(1);
 

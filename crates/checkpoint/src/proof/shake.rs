@@ -36,11 +36,12 @@ impl Shaker {
         true
     }
 
-    /// Random delays may leave a few ranks in one order by chance. So the last two passes line them up, once each way.
+    /// Random delays may leave a few ranks in one order by chance. So two passes line them up, once each way.
+    /// Those come before the two that run on, which may write the results of the model.
     fn share(&self) -> f64 {
         match AGREEING_PASSES_IN_A_RACE.saturating_sub(self.earlier_passes) {
-            2 => self.place,
-            1 => 1.0 - self.place,
+            4 => self.place,
+            3 => 1.0 - self.place,
             _ => (draw_id() % 1000) as f64 / 1000.0,
         }
     }
