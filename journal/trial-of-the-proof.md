@@ -14,6 +14,7 @@ It read the code for weak places, and then swept the step of the fault over an i
 | Protects a double as bytes, or has 20 timers | It passed for padding, or for erratic | Refused |
 | Changes something once, and the fault comes right after a commit | Both passes of the rehearsal lack it | [Open](../tests/known/check_misses_forgotten_state) |
 | Uses what it forgot only after the compared steps, or only on the lost node | No record has it | Open |
+| Calls `move_alloc` in each step, on an array that it protected once with a count | The commit often finds the memory freed, but not always. What it holds then differs between fresh passes, which only causes a warning. One run ended on NaN | Open |
 | Meets a fault right after its last commit, or resumes in a new job | Nothing is compared. The first gets a warning | Open |
 
 ## Right models that were refused
@@ -35,7 +36,7 @@ Eight passes agreed on an order of wildcards, since a delay of 2 ms never let th
 | Up to 2 ms, at random | 7 of 8 were refused |
 | Up to 250 ms in later passes, at random | 1 of the 48 runs with wildcards or threads still failed. A short record covers only two steps |
 | The same, but in the order of the ranks and then its reverse, in the last two passes | None was refused, but one printed its result twice, since those passes run on |
-| The same in the two passes before those | Chosen |
+| The same in the two passes before those | All 48 were right. Chosen |
 
 Only a job with a race and a steady difference pays, by about a second of delays for each rank in each of five passes.
 A sender that leads by more than the delays still gets a right model refused. To record which sender each wildcard matched would be exact, but would excuse every forgetful model whose order varies. It was not built.

@@ -15,24 +15,27 @@ static int makes(const char *mistake) { return !strcmp(words[1], mistake); }
 static int model(void *context) {
     (void)context;
     int rank, step = 0;
-    long level = 0, inflow = 0, days = 0;
+    long first_place = 0, second_place, *level = &first_place, inflow = 0, days = 0;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
-    MPIX_Checkpoint_protect("level", &level, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("level", level, 1, MPI_LONG);
     while (step < 20) {
         MPI_Barrier(MPI_COMM_WORLD);
         inflow += makes("always") || (makes("once") && step == 2) || (makes("on_rank_1") && rank == 1);
-        level += 100 + inflow;
+        /* Freed memory that has a new owner holds addresses and the like, which differ in each process. */
+        if (makes("moves"))
+            second_place = *level, level = &second_place, first_place = getpid();
+        *level += 100 + inflow;
         if (makes("late") && step % 5 == 4)
-            level += ++days;
+            *level += ++days;
         if (++step % 5 == 0 && step < 20)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (rank == 1 && step == atoi(words[2]) && mkdir("died", 0700) == 0)
             kill(words[3] ? getppid() : getpid(), SIGKILL), pause();
     }
-    MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
+    MPI_Allreduce(MPI_IN_PLACE, level, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
     if (rank == 0)
-        printf("result %ld\n", level);
+        printf("result %ld\n", *level);
     return MPI_SUCCESS;
 }
 

@@ -72,6 +72,25 @@ fn a_model_that_stays_stopped_is_started_again() {
 }
 
 #[test]
+fn so_is_one_that_is_stopped_before_mpi_init() {
+    assert_recovers(&kept(&Site::new(), "HARM=stop WHEN=start").run(), "stayed stopped in start-up");
+}
+
+#[test]
+fn idle_spares_do_not_wait_for_a_keeper_that_is_stopped_after_the_loop() {
+    assert_refused(
+        "HARM=stop_keeper WHEN=after shoal run --layout 3x1 --spares 1 --timeout 60 -- $MODEL",
+        "finalize failed",
+    );
+}
+
+#[test]
+fn spares_that_the_program_asks_for_too_late_do_not_work_as_ranks() {
+    assert_refused("SPARES=1 shoal run -n 4 -- $MODEL", "set it before the program starts");
+    assert_prints("SPARES=1 shoal run -n 3 --spares 1 -- $MODEL", &["sum 120"]);
+}
+
+#[test]
 fn a_lost_keeper_needs_a_spare() {
     assert_recovers(
         &kept(&Site::new(), "HARM=keeper").options("--spares 1").run(),
@@ -119,6 +138,13 @@ fn a_crash_is_outlived_behind_a_wrapper_under_hydra_and_in_a_scripts_second_prog
         "shoal run --layout 3x1 --respawn -- sh -c '$MODEL && SHARE=2 HARM=kill $MODEL'",
         &["sum 120", "sum 240"],
     );
+}
+
+#[test]
+fn a_pipeline_hides_no_abort_from_an_mpirun_that_lets_survivors_go_on() {
+    for harm in ["HARM=abort", "HARM=exit", "HARM=segv WHEN=always", "HARM=keeper"] {
+        assert_refused(&format!("{harm} $MPIRUN -n 3 sh -c '$MODEL | cat'"), "the launcher might miss");
+    }
 }
 
 #[test]
@@ -206,9 +232,9 @@ fn each_start_gets_what_the_set_up_has_read_from_standard_input() {
 #[test]
 fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     assert_prints("seq 40 | READS=steps shoal run --layout 3x1 $MODEL", &["sum 900"]);
-    for harm in ["HARM=kill", "HARM=keeper VICTIM=0"] {
+    for habit in ["HARM=kill READS=steps", "HARM=keeper VICTIM=0 READS=steps", "HARM=kill READS=some"] {
         assert_refused(
-            &format!("seq 40 | {harm} READS=steps shoal run --layout 3x1 --spares 1 $MODEL"),
+            &format!("seq 40 | {habit} shoal run --layout 3x1 --spares 1 $MODEL"),
             "what the steps have read from standard input",
         );
     }
@@ -218,9 +244,7 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!(
-            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
-        ),
+        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
         &["going on from", "sum 57"],
     );
 }
@@ -228,6 +252,12 @@ fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
 #[test]
 fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
     assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);
+}
+
+#[test]
+fn a_large_input_with_no_lines_is_given_again_in_good_time() {
+    let line = "head -c 200M /dev/zero | READS=all HARM=kill shoal run --layout 3x1 $MODEL";
+    assert_prints(line, &["going on from", "sum 8080"]);
 }
 
 #[test]
