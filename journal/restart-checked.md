@@ -18,14 +18,14 @@ Both are mended in the pages. recovery.md shows only Fortran, but loop.md's tabl
 ## Changed tests
 
 I compared the names of all tests (2,807 then, 33 of them gone or renamed), and read the diffs of tests, their programs, the simulator and the promises.
-Of tests/docs/test_pages.py I read only its author's list. No raised time limit, changed seed or weaker oracle of the simulator turned up.
+The last commit that I read is a3da147d. No raised time limit, changed seed or weaker oracle of the simulator turned up.
 
 **The worst were tests that had not changed.** A model that dies alone is now started again in place. So a test that kills only the model stages no spare, respawn or join, and no diff shows that.
 
 | Was looser | Now |
 |---|---|
 | Seven cases of tests/trials struck only the model. I ran six as they were: five said "holds" with no spare, two of them after "cannot join the running job", and one could not be staged | They strike the keeper too. All seven pass |
-| The sweep of crashes took a spare at only every other call in C, and never in Fortran. Nor did `every_fortran_binding_has_the_loop` | Each call is tried both ways, and the bindings lose a keeper. The sample passes; I did not run the whole sweep |
+| The sweep of crashes took a spare at only every other call in C, and never in Fortran. Nor did `every_fortran_binding_has_the_loop` | Each call is tried both ways, and the bindings lose a keeper. The sample passes; I stopped the whole sweep after 4 minutes, with no verdict |
 | `has_only_a_finished_checkpoint` passed if the directory was missing | It fails then |
 | Two old tests had gained `SHOAL_PROOF=off`: a full unit, and an idle pipe | Both pass without it |
 | The refusals of a pipe that Fortran has buffered, and of a polled one, were deleted | They are back. The closed pipe, once a known wrong answer, is refused too |
@@ -34,7 +34,7 @@ Of tests/docs/test_pages.py I read only its author's list. No raised time limit,
 
 **Still looser:**
 
-- **A result that is lost behind `srun` or a filter leaves a *finished* checkpoint.** The release kept it unfinished, so `SHOAL_RESUME=on` went on from it. Now that starts afresh, and it takes `finished`. `the_checkpoint_stays_if_the_result_is_lost_behind_srun` fails with its old pattern, and `a_job_that_fails_after_finalizing_can_be_resumed` uses the new setting for its filter.
+- **A result that is lost behind `srun` or a filter leaves a *finished* checkpoint.** The release kept it unfinished, so `SHOAL_RESUME=on` went on from it. Now that starts afresh, and it takes `finished`. `the_checkpoint_stays_if_the_result_is_lost_behind_srun` fails with its old pattern, and `a_job_that_fails_after_finalizing_can_be_resumed` uses the new setting for its filter. Its author keeps that as the price of a simpler design, and the changelog has the step.
 - **Two known wrong answers are mended only for the loop:** a spare whose role a variable chose, and one whose input a filter reads. For a recovery by hand they are now under "What is not promised", with no test.
 - **"What is not promised" has grown.** It took in gfortran's wrong elements and kinds, each with a run that fails without MPI, and a reused `--job` name. They were known issues, and their cases stay. The limits of a recovery are new there, and most have no case in tests/known.
 - **`shoal status` after a respawn or a replacement is asserted in the suite only for a recovery by hand.** For the loop, only the trial of a slow link has it.
