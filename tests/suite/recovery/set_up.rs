@@ -1,6 +1,8 @@
 //! What a program does to its files before the loop is done again in each pass, and must not harm what the loop has written.
 
 use std::fs;
+use std::io::Read;
+use std::process::{Command, Stdio};
 
 use shoal_tests::{Program, Run, built, repository};
 
@@ -34,6 +36,22 @@ fn each_habit_outlives(settings: &str, options: &str) {
         assert_whole(&site, "out/series", habit, &run);
         assert!(run.stderr.contains("going on from"), "{habit}: {run}");
     }
+}
+
+#[test]
+fn a_file_that_another_process_has_mapped_stays_shared_with_a_repeated_set_up() {
+    let (site, model) = (Site::new(), Program::test("shared_board"));
+    fs::write(site.path("board"), [0; 4]).unwrap();
+    let script =
+        "import mmap; f = open('board', 'r+b'); m = mmap.mmap(f.fileno(), 4); print(flush=True); input()";
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).current_dir(site.path("")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut monitor = python.spawn().unwrap();
+    monitor.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    let run = site.job("SHOAL_PROOF=off", &model, "").layout("3x1").run();
+    monitor.kill().and_then(|()| monitor.wait()).unwrap();
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    assert_eq!(fs::read(site.path("board")).unwrap(), 6i32.to_ne_bytes(), "{run}");
 }
 
 #[test]

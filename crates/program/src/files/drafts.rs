@@ -192,6 +192,9 @@ impl Drafts {
             Some(descriptor).filter(|&it| it >= 0 && !self.unwritten.is_empty()).map(|it| fstat(borrow(it)));
         let Some(Ok(facts)) = facts else { return Ok(None) };
         let Some(path) = self.unwritten.remove(&(facts.st_dev, facts.st_ino)) else { return Ok(None) };
+        if !self.all.contains_key(&path) && super::company::is_mapped_by_another(facts.st_dev, facts.st_ino) {
+            return Ok(None);
+        }
         if !self.all.get(&path).is_some_and(|draft| draft.path.exists()) {
             fs::copy(&path, self.begin(&path, Origin::Copy))?;
         }

@@ -8,6 +8,7 @@
 
 mod calls;
 mod changes;
+mod company;
 mod cpp;
 mod drafts;
 mod formats;
