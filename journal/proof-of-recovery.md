@@ -55,4 +55,5 @@ Each of these does compute other protected arrays after a restart, always the sa
 
 - A model that is meant to, as when it takes one Euler step to start a leapfrog.
 - One that copies cells which it has never set, and never uses, into a protected array: `u = unew` with unset corners. A fresh process finds zeroes there. No digest can tell that from a forgotten array, so the error names this cause too.
+- One whose wildcards matched in another order the first time, if delays of 250 ms cannot bring that about again. [The trial](trial-of-the-proof.md) has the case.
 - One whose first call in a step is sometimes at another place, under the same name, and not at the same steps after a restart.

@@ -126,16 +126,17 @@ pub fn tell_of_models_start() {
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
 pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
-    let status_channel = StatusChannel::from_env().filter(|_| launcher != Launcher::Other).map(Mutex::new);
+    let mut status_channel = StatusChannel::from_env().filter(|_| launcher != Launcher::Other);
+    // A launcher excuses a newcomer whose number it has not heard. Once the channel is shared, a word is dropped if it is busy.
+    status_channel.iter_mut().for_each(|channel| channel.tell(Status::Joined(process)));
     MEMBER.get_or_init(|| Member {
         runtime: Arc::downgrade(runtime),
         name,
         processes,
         launcher,
-        status_channel,
+        status_channel: status_channel.map(Mutex::new),
         task: Task::find(processes > 1),
     });
-    tell(Status::Joined(process));
     exit::watch(on_exit, on_fatal_signal);
 }
 
@@ -430,6 +431,9 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     if member.processes > 1 {
         let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
         thread::sleep((SAVING_TIME + spread).saturating_sub(start.elapsed()));
+    }
+    if let Some(task) = member.task.filter(|task| task.hides_aborts && origin == Origin::Here) {
+        task.lever.pull("the job was aborted");
     }
     if let Some(mut pmi) = member.take_pmi() {
         match member.launcher {
