@@ -39,6 +39,22 @@ fn each_habit_outlives(settings: &str, options: &str) {
 }
 
 #[test]
+fn a_file_that_another_process_has_mapped_stays_shared_with_a_repeated_set_up() {
+    let (site, model) = (Site::new(), Program::test("shared_board"));
+    fs::write(site.path("board"), [0; 4]).unwrap();
+    let script =
+        "import mmap; f = open('board', 'r+b'); m = mmap.mmap(f.fileno(), 4); print(flush=True); input()";
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).current_dir(site.path("")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut monitor = python.spawn().unwrap();
+    monitor.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    let run = site.job("SHOAL_PROOF=off", &model, "").layout("3x1").run();
+    monitor.kill().and_then(|()| monitor.wait()).unwrap();
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    assert_eq!(fs::read(site.path("board")).unwrap(), 6i32.to_ne_bytes(), "{run}");
+}
+
+#[test]
 fn a_series_outlives_the_set_up_of_survivors() {
     each_habit_outlives("", "");
 }
@@ -124,20 +140,6 @@ fn a_series_outlives_the_commands_of_its_writers_set_up() {
         fs::write(site.path("command"), command).unwrap();
         assert_whole(&site, "out/series", "heads", &run(&site, "", "runs", ""));
     }
-}
-
-#[test]
-fn a_repeated_set_up_shares_the_memory_that_another_program_has_mapped() {
-    let site = Site::new();
-    fs::write(site.path("board"), [0]).unwrap();
-    let script = "import mmap, sys; f = open(sys.argv[1], 'r+b'); m = mmap.mmap(f.fileno(), 0); print(flush=True); sys.stdin.read()";
-    let mut monitor = Command::new("python3");
-    monitor.args(["-c", script]).arg(site.path("board")).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut monitor = monitor.spawn().unwrap();
-    monitor.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    assert_whole(&site, "out/series", "counts", &run(&site, "SHOAL_PROOF=off", "counts", ""));
-    assert_eq!(fs::read(site.path("board")).unwrap(), [2 * 3], "each of three ranks starts twice");
-    assert!(monitor.wait().unwrap().success());
 }
 
 #[test]
