@@ -24,7 +24,7 @@ Start with these twenty decisions. [The index](index.md) has every other entry, 
 11. [One agent on each node gossips heartbeats](membership.md), after a design in which every rank probed had collapsed at scale.
 12. [A stuck channel goes round its link](detours.md), and reports it only if no path works.
 13. [An agreement outlasts a call that had no quorum](outages.md), so a job rides out an outage.
-14. [After a fault every rank is a fresh process](keeper.md), since no detector could make a survivor look like one. [Its keeper holds the checkpoints](checkpoints-in-keepers.md), and [the last reaches the disk](last-checkpoint.md). [A trial](trial-of-the-keeper.md) found seven faults.
+14. [After a fault every rank is a fresh process](keeper.md), since no detector could make a survivor look like one. [Its keeper holds the checkpoints](checkpoints-in-keepers.md), and [the last reaches the disk](last-checkpoint.md). [A trial](trial-of-the-keeper.md) found eight faults.
 15. [Each recovery proves itself](proof-of-recovery.md), or a restart would make forgotten state silently wrong.
 16. [A rank without a lease runs no instruction](gate.md), so one that was left out cannot write beside its replacement.
 

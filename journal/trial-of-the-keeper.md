@@ -13,6 +13,7 @@ A model that wrote none of the code read the keeper, the gate, restarts and the 
 | Under restarts, a failed assertion was restarted until none was left | SIGABRT counted as a crash | It is final there. In the loop it is still a crash, since the release recovered from it |
 | A program that set `SHOAL_SPARES` itself ran on all processes, with another result | Its keeper had started the job before | It is refused |
 | 300 MB of piped input with no newline was not given again within 30 s | For each page, the keeper sought a line's end in all the rest | It seeks in that page. The job takes 7 s |
+| `ld.so ./model` did not start | The keeper ran its executable, the loader, with the model's arguments | It uses the loader's |
 
 The first was found by reading. The first guess, that survivors still listed the newcomer as an idle spare, was wrong. Dropping that one word with `strace -e inject` gave the very log and status that had been seen.
 The race itself was not staged, and has no test.
@@ -20,6 +21,7 @@ The race itself was not staged, and has no test.
 ## Left as it is
 
 - A pipe is fed a line at a time: 200,000 lines took 3.9 s, where the release took 0.8 s for two million. Whole pages would be quick, but the set-up would then buffer lines that are the steps', and a recovery would give those again unnoticed.
+- The children of a model whose keeper was killed wrote on after the hook had run. Nobody is left to end them.
 - A checkpoint must fit the hard `ulimit -f`. With `ulimit -n 48` a commit is refused, where the release ran. Both errors name the cause.
 
 ## What held

@@ -16,6 +16,8 @@ use shoal_os::launch::{start_bound, start_with_file_limit};
 use crate::open_files::{OpenFile, borrow, list_regular};
 
 struct Beginning {
+    /// The loader's own arguments, if the command was `ld.so ./model`. The executable is then the loader.
+    loaders_arguments: Option<Vec<OsString>>,
     directory: Option<PathBuf>,
     directory_identity: Option<(u64, u64)>,
     file_limit: Rlimit,
@@ -25,6 +27,7 @@ struct Beginning {
 }
 
 static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
+    loaders_arguments: loaders_arguments(),
     directory: env::current_dir().ok(),
     directory_identity: identity("."),
     file_limit: getrlimit(Resource::Nofile),
@@ -37,6 +40,13 @@ static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
         .map(|(offset, file)| (file, offset))
         .collect(),
 });
+
+fn loaders_arguments() -> Option<Vec<OsString>> {
+    // SAFETY: it takes no pointer. It gives the address of the executable's loader, and the loader itself has none.
+    (unsafe { libc::getauxval(libc::AT_BASE) } == 0).then_some(())?;
+    let line = fs::read("/proc/self/cmdline").ok()?;
+    Some(line.strip_suffix(&[0])?.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into()).collect())
+}
 
 fn identity(path: impl AsRef<Path>) -> Option<(u64, u64)> {
     fs::metadata(path).ok().map(|it| (it.dev(), it.ino()))
@@ -82,7 +92,7 @@ pub fn command() -> Command {
     // The second gives the child the name `exe`.
     let path = env::current_exe().ok().filter(|path| identity(path) == identity(OWN));
     let mut command = Command::new(path.unwrap_or_else(|| OWN.into()));
-    if let [name, rest @ ..] = arguments::original() {
+    if let [name, rest @ ..] = BEGINNING.loaders_arguments.as_deref().unwrap_or(arguments::original()) {
         command.arg0(name).args(rest);
     }
     // Unless the program has left it, the directory is inherited, since it may have been renamed.

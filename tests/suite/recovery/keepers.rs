@@ -141,6 +141,15 @@ fn a_crash_is_outlived_behind_a_wrapper_under_hydra_and_in_a_scripts_second_prog
 }
 
 #[test]
+fn a_model_that_the_loader_runs_is_started_again_by_it() {
+    let loader = "$(ldd $MODEL | grep -o '/[^ ]*/ld-[^ ]*')";
+    assert_prints(
+        &format!("HARM=segv shoal run --layout 3x1 -- {loader} $MODEL"),
+        &["going on from", "sum 120"],
+    );
+}
+
+#[test]
 fn a_pipeline_hides_no_abort_from_an_mpirun_that_lets_survivors_go_on() {
     for harm in ["HARM=abort", "HARM=exit", "HARM=segv WHEN=always", "HARM=keeper"] {
         assert_refused(&format!("{harm} $MPIRUN -n 3 sh -c '$MODEL | cat'"), "the launcher might miss");
