@@ -12,13 +12,14 @@ fn assert_recovered(run: &Run) {
     assert!(run.status.success() && run.stdout.matches("of 3 passed").count() == 3, "{run}");
 }
 
+/// The spare is lost by SIGVTALRM, which a keeper does not pass on.
 #[test]
 fn the_wrapper_of_a_former_spare_gets_to_save_its_files() {
     let (job, _folder) = scripted(
-        r#"cd "$DIR"; "$MODEL"; status=$?; [ $status != 142 ] || { sleep 38; echo saved; }; exit $status"#,
+        r#"cd "$DIR"; "$MODEL"; status=$?; [ $status != 154 ] || { sleep 38; echo saved; }; exit $status"#,
     );
     let job = job.env("MODEL", Program::test("lost_twice").path().to_str().unwrap());
-    let run = job.env("FAULT", "14").options("--spares 2").run();
+    let run = job.env("FAULT", "26").options("--spares 2").run();
     assert!(run.status.success() && run.stdout.contains("saved"), "{run}");
 }
 
