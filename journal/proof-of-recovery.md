@@ -39,6 +39,21 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
 - **A sum of the values cannot tell rounding from an error** in a field whose land points hold 1e36. The digest sums the bits instead, which measures in units of the last place.
 - **A clock cannot keep the budget.** On a busy machine it charges the record for the time that others had the core. Costs are reckoned from the counts of calls and bytes.
 
+## What it costs
+
+Measured with [resilient_steps.c](../bench/resilient_steps.c) on 32 cores with emulated nodes, in three alternating runs. Each figure is the mean step in microseconds, commits included.
+The host disturbed the first run of the new build, which is the first figure in its two columns.
+
+| Layout, steps in an interval, state of a rank | 534e97cc | `SHOAL_PROOF=off` | On |
+|---|---|---|---|
+| 1x24, no commit | 7.10, 6.55, 6.32 | 11.80, 6.86, 6.59 | 9.54, 6.76, 6.76 |
+| 1x24, 200, 64 KiB | 11.09, 11.20, 10.00 | 11.04, 10.27, 11.00 | 11.52, 10.88, 10.62 |
+| 8x3, 200, 64 KiB | 64.0, 57.3, 55.7 | 66.6, 54.4, 51.5 | 97.6, 56.0, 54.5 |
+| 1x24, 200,000, 48 MiB | 8.33, 7.42, 7.11 | 10.76, 7.24, 7.38 | 7.95, 7.54, 7.83 |
+
+The release's own runs differ by 12 to 17%, so these cannot show that the cost is under 2%. In the quiet runs the proof cost -3 to 6%, and 3 to 6% in each of the last two rows.
+In the last row, which runs for 6 s, that fits the records that the first three commits got whatever their size. Those are now only for arrays of up to 16 MiB. That change was not timed.
+
 ## What it cannot see
 
 - State that never reaches a protected array, such as a mean that only goes to the output. None of the four ways sees that unless it is sent.
