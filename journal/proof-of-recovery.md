@@ -52,7 +52,7 @@ The host disturbed the first run of the new build, which is the first figure in 
 | 1x24, 200,000, 48 MiB | 8.33, 7.42, 7.11 | 10.76, 7.24, 7.38 | 7.95, 7.54, 7.83 |
 
 The release's own runs differ by 12 to 17%, so these cannot show that the cost is under 2%. In the quiet runs the proof cost -3 to 6%, and 3 to 6% in each of the last two rows.
-In the last row, which runs for 6 s, that fits the records that the first three commits got whatever their size. Those are now only for arrays of up to 16 MiB. That change was not timed.
+In the last row, which runs for 6 s, that fits the records that the first three commits get whatever their size. That cost comes once in a job. A bound on the size would remove it, and has not been tried.
 
 ## What it cannot see
 

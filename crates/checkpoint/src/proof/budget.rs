@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::limits::{
-    BYTES_IN_A_NANOSECOND, CALL_COST, ENOUGH_CHANGES, FIRST_RECORDS, FIRST_RECORDS_BYTES, GRACE, LEAST_CALLS,
-    LOOK_COST, TIME_SHARE,
+    BYTES_IN_A_NANOSECOND, CALL_COST, ENOUGH_CHANGES, FIRST_RECORDS, GRACE, LEAST_CALLS, LOOK_COST,
+    TIME_SHARE,
 };
 
 pub struct Budget {
@@ -35,7 +35,7 @@ impl Budget {
         self.left = if share < least * 2 && self.grace >= least * 2 {
             self.grace -= least * 2;
             least * 2
-        } else if number <= FIRST_RECORDS && bytes <= FIRST_RECORDS_BYTES || number.is_multiple_of(period) {
+        } else if number <= FIRST_RECORDS || number.is_multiple_of(period) {
             share.max(least)
         } else {
             Duration::ZERO

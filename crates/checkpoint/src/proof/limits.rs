@@ -61,10 +61,8 @@ pub const TIME_SHARE: u32 = 200;
 /// And so much more in each pass, so that its first intervals have records even if they are short.
 pub const GRACE: Duration = Duration::from_millis(10);
 
-/// So many of a job's first checkpoints have a record beyond that share, since the job may be short.
-/// Larger arrays get none, since that would slow a short job by several percent.
+/// So many of a job's first checkpoints have a record whatever that costs, since the job may be short.
 pub const FIRST_RECORDS: u64 = 3;
-pub const FIRST_RECORDS_BYTES: usize = 16 << 20;
 
 /// What recording is reckoned to cost. A clock would cost as much again, and count the time that others have the core.
 pub const CALL_COST: Duration = Duration::from_nanos(500);
