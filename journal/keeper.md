@@ -52,6 +52,30 @@ An idle keeper woke about 7 times a second, and the one that runs its node's age
 
 So one for each rank was kept on the grounds of memory and simplicity alone: 1.7 MiB, beside four times a rank's state.
 
+## Measured again, on a quiet host
+
+Six alternating runs of 534e97cc and 03d2232b on 32 cores, with emulated nodes and the proof on. Each cell is the median and the range.
+The legs and commits are `bench/checkpoints.c 48 1.5 1 4`, and the bare steps `bench/resilient_steps.c 40000 4000 1024`, commits included.
+
+| | 534e97cc | Keepers | Change of the median |
+|---|--:|--:|--:|
+| A leg on 8x4, ms | 164 (159 to 174) | 169 (164 to 176) | +2.8% |
+| A leg on 4x4, ms | 131 (102 to 144) | 134 (92 to 145) | +2.1% |
+| A bare step on 8x4, us | 52.8 (49.1 to 56.0) | 54.7 (50.1 to 58.1) | +3.5% |
+| A bare step on 4x4, us | 31.6 (28.7 to 37.7) | 35.0 (29.5 to 36.6) | +10% |
+| The call that commits 48 MiB on 8x4, ms | 30.7 (29.5 to 33.5) | 53.2 (52.4 to 54.1) | +73% |
+| From a killed rank to the next step on 8x4, 8 kB, ms | 122 (53 to 220) | 387 (304 to 424) | |
+| The same with 48 MiB, ms | 355 (328 to 437) | 742 (684 to 818) | |
+
+**The aim of 2% is missed,** though the ranges of the legs and steps overlap. The commit's are far apart. Neither cost is traced:
+the candidates are the proof's digests, the keepers' heartbeats on the ranks' cores, and shared pages that are not huge.
+
+## Open: a host's own variables
+
+A spare gets every variable of the lost rank but those on a list of names. A site's own variable that describes the host, as in `NODE=$i shoal run --machine $i`, therefore follows the rank.
+A trial of 40 seeds of faults labels its hosts so. In two of them its judge took the lost host for one that had finished, and so faulted that launcher's status of 1 (from the logs; no result was wrong).
+`TILE=$i` in the same place chooses a role, and must follow the rank. Nothing tells the two apart, and the rule errs towards the right answer. A setting that names a site's own variables would serve both.
+
 ## Wrong guesses
 
 - libgomp binds the first thread as it is loaded. A child would inherit one core, so the keeper gives it all of OpenMP's places.
