@@ -57,10 +57,13 @@ define install_tree
 	@for file in $(FORTRAN_FILES); do $(call put,$$file,"$(1)/lib/$$(basename $$file)"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
-	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers wide $(MODULE_FORMS))
+	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",c plain buffers wide $(MODULE_FORMS))
 	@$(call put,$(RELEASE)/libshoal_gfortran.so,"$(1)/lib/shoal/shoal_gfortran.so")
 	@ln -sf shoal_gfortran.so "$(1)/lib/shoal/shoal_gfortran_pc.so"
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
+	@for name in mpi.h mpi-ext.h; do ln -sf ../../$$name "$(1)/include/shoal/c/$$name"; done
+	@$(call put,build/fortran/standard.f90,"$(1)/include/shoal/standard.f90")
+	@$(call put,crates/mpi/fortran/build-modules,"$(1)/lib/shoal/build-modules")
 	@for name in buffers wide; do $(call put,build/fortran/$$name.h,"$(1)/include/shoal/$$name/mpif.h"); done
 	@for name in $(PICKED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done

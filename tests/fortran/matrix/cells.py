@@ -7,9 +7,11 @@ from dataclasses import dataclass, replace
 
 from forms import BUFFERS, KINDS, Buffer
 
-GFORTRAN = os.environ.get("FC", "gfortran")
+FC = os.environ.get("FC", "gfortran")
+# Any other compiler gets the modules in standard Fortran, and no plug-in.
+IS_GFORTRAN = b"GNU Fortran" in subprocess.check_output([FC, "--version"])
 # Each of gfortran 13 to 16 leaves the name of `associate (x => (cells%salt))` unset.
-IS_RECENT = int(subprocess.check_output([GFORTRAN, "-dumpversion"]).split(b".")[0]) > 12
+IS_RECENT = IS_GFORTRAN and int(subprocess.check_output([FC, "-dumpversion"]).split(b".")[0]) > 12
 
 BINDINGS = {
     "mpif.h": "implicit none\ninclude 'mpif.h'",
@@ -28,6 +30,9 @@ FLAGS = {
     "f2008": "-std=f2008",
 }
 BUILDS = ["mpifort", "lgfortran", "pkg-config", "cmake", "cmake-c-first", "cmake-mpifort", "by-hand"]
+if not IS_GFORTRAN:
+    FLAGS = {"none": "", "fast": "-O3", "wide": FLAGS["wide"]}
+    BUILDS = ["mpifort", "cmake", "cmake-c-first", "cmake-mpifort"]
 
 MESSAGE = "bytes, MPI_BYTE, 0, 0"
 WAIT = "call MPI_Wait(request, status, e)"
@@ -55,6 +60,8 @@ CALLS = {
         "call MPI_Get_address(BUFFER, place, e)\nFILL\ncall c_f_pointer(transfer(place, c_null_ptr), there)\ngot(1) = there",
     ),
 }
+
+NOT_STANDARD = ("by_value", "by_reference", "row_by_reference", "dummy_untyped")
 
 # It is not in things.f90, since a file with such a pointer is judged more strictly.
 SALTS = "function salts()\ninteger, pointer :: salts(:)\nsalts => cells%salt\nend function\n"
@@ -84,7 +91,7 @@ class Cell:
 
         The buffer may be written, and its address kept.
         """
-        has_plain_header = self.binding == "mpif.h" and (self.flags == "f2008" or self.build == "by-hand")
+        has_plain_header = self.binding == "mpif.h" and (self.flags == "f2008" or self.build == "by-hand" or not IS_GFORTRAN)
         traits = {
             "any",
             self.binding,
@@ -101,9 +108,15 @@ class Cell:
 
     def may_be_refused(self) -> bool:
         limits = (BUFFERS.get(self.form) or KINDS[self.form]).limits.split()
+        if not IS_GFORTRAN:
+            limits += ["any"] if self.form in NOT_STANDARD else ["wide"] if self.hides_flags() else []
         if self.form in KINDS and self.build == "by-hand":
             limits.append("wide")
         return any(set(limit.split("+")) <= self.traits() for limit in limits)
+
+    def hides_flags(self) -> bool:
+        """Whether MPI_REAL matters, and the modules were picked without a look at the flags."""
+        return self.form in KINDS and self.build in ("cmake", "cmake-c-first")
 
     def crashes_gfortran(self) -> bool:
         """Whether gfortran 12 may die of an internal error."""
@@ -116,6 +129,11 @@ class Cell:
         names_a_wrong_size = self.form in ("floats", "f90_reals") and {"wide", "bare"} <= self.traits()
         if self.form in KINDS and "described" in self.traits() and self.form not in ("type_size", "probe"):
             return False
+        if not IS_GFORTRAN:
+            is_copied = "kept" in self.traits() and self.form.endswith("vector")
+            # Its elements are whole, with the parts that the type has added. The cell means them without.
+            is_extended = self.form.endswith("extended")
+            return "bare" in self.traits() or is_copied or is_extended or (self.hides_flags() and self.flags == "wide")
         may_lose_stores = {"bare", "kept"} <= self.traits() and "-O" in FLAGS[self.flags]
         return names_a_wrong_size or (self.build == "by-hand" and (self.may_be_refused() or may_lose_stores))
 

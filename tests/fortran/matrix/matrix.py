@@ -3,7 +3,7 @@
 
 A cell fails if it gives wrong data, crashes, or is refused where its form has no such limit.
 Wrong data or a crash is excused only in a build without the plug-in, and only if the buffer also fails with no MPI at all.
-FC names the gfortran that built the tree.
+FC names the compiler: the gfortran that built the tree, or one such as flang.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cells import CALLS, FLAGS, GFORTRAN, Cell, all_cells
+from cells import CALLS, FC, FLAGS, IS_GFORTRAN, Cell, all_cells
 from forms import BUFFERS
 
 THINGS = (Path(__file__).parent / "things.f90").read_text()
@@ -30,10 +30,12 @@ REFUSALS = [
     "Error: .*[Ee]xplicit interface",
     "Error: .*(assumed-type dummy|vector subscripts|argument list function|Fortran 2018: Assumed type)",
     "Error: Assumed-type actual argument",
+    r"error: Semantic errors in cell\.f90",
 ]
+SCRATCH = tempfile.TemporaryDirectory()
 # The words before a cell's source, and after it.
 Command = tuple[list[str], list[str]]
-WITHOUT_MPI: Command = [GFORTRAN, "-fallow-argument-mismatch"], [str(Path(__file__).resolve().with_name("plain.c")), "-o", "cell"]
+WITHOUT_MPI: Command = [FC, *["-fallow-argument-mismatch"] * IS_GFORTRAN], ["../plain.o", "-o", "cell"]
 
 
 def cmake_command(prefix: Path, compiler: str, targets: str) -> Command:
@@ -56,19 +58,19 @@ def command(prefix: Path, build: str) -> Command:
     mpifort, output = str(prefix / "bin/mpifort"), ["-o", "cell"]
     if build.startswith("cmake"):
         targets = "MPI::MPI_C MPI::MPI_Fortran" if build == "cmake-c-first" else "MPI::MPI_Fortran MPI::MPI_C"
-        return cmake_command(prefix, mpifort if build == "cmake-mpifort" else GFORTRAN, targets)
+        return cmake_command(prefix, mpifort if build == "cmake-mpifort" else FC, targets)
     if build == "pkg-config":
         flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", prefix / "lib/pkgconfig/mpi-fort.pc"], text=True)
-        return [GFORTRAN], shlex.split(flags) + output
+        return [FC], shlex.split(flags) + output
     if build == "by-hand":
         libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lmpi_fortran", "-lmpi_abi"]
-        return [GFORTRAN, "-fallow-argument-mismatch", f"-I{prefix}/include"], libraries + output
+        return [FC, "-fallow-argument-mismatch", f"-I{prefix}/include"], libraries + output
     return [mpifort], (["-lgfortran"] if build == "lgfortran" else []) + output
 
 
 def outcome(cell: Cell, source: str, words: Command) -> tuple[str, str]:
     """One of right, refused, uncompiled, wrong and crashed, with what was printed."""
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(dir=SCRATCH.name) as folder:
         (Path(folder) / "cell.f90").write_text(THINGS + source)
         for step in [*words[0], "-w", *FLAGS[cell.flags].split(), "cell.f90", *words[1]], ["./cell"]:
             run = subprocess.run(step, cwd=folder, capture_output=True, text=True, errors="replace", timeout=300, check=False)
@@ -78,7 +80,7 @@ def outcome(cell: Cell, source: str, words: Command) -> tuple[str, str]:
         return "wrong", ""
     if run.returncode == 0 and run.stdout == "right\n":
         return "right", ""
-    if "internal compiler error" in run.stderr and cell.crashes_gfortran():
+    if ("internal compiler error" in run.stderr and cell.crashes_gfortran()) or "not yet implemented" in run.stderr:
         return "uncompiled", ""
     refusal = re.search(f"({'|'.join(REFUSALS)}).*", run.stderr, re.MULTILINE)
     return ("refused", refusal[0]) if refusal and run.returncode != 0 else ("crashed", " ".join(run.stderr.split())[:200])
@@ -121,11 +123,12 @@ def main() -> int:
         print(THINGS + cells[0].source())
         return 0
 
-    os.environ["SHOAL_FC"] = GFORTRAN
+    os.environ["SHOAL_FC"] = FC
+    subprocess.run(["cc", "-c", Path(__file__).resolve().with_name("plain.c")], cwd=SCRATCH.name, check=True)
     commands = {build: command(arguments.prefix.resolve(), build) for build in {cell.build for cell in cells}}
     totals: Counter[str] = Counter()
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        controls = [Cell("column", "mpi", call, "none", "by-hand") for call in CALLS]
+        controls = [Cell("column", "mpi", call, "none", "mpifort") for call in CALLS]
         assert all(pool.map(is_right_without_mpi, controls)), "plain.c fails on a plain buffer, so it would excuse any cell"
         verdicts = pool.map(lambda cell: judge(cell, commands[cell.build]), cells)
         for cell, (holds, result, text) in zip(cells, verdicts, strict=True):

@@ -10,8 +10,7 @@ interface
     integer, optional, intent(out) :: ierror
   end subroutine
   subroutine MPI_F_sync_reg(buf)
-    !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-    type(*), target :: buf(*)
+    SYNC_REG
   end subroutine
   subroutine MPI_Status_f2f08(f_status, f08_status, ierror)
     import

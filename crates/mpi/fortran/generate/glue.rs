@@ -33,21 +33,35 @@ pub fn entry_points(table: &Table) -> String {
     usual.chain(wide::calls(table).map(|it| wide::entry_point(&it))).collect()
 }
 
+/// The forms that take C descriptors: gfortran's, and those of any other compiler.
 fn c_forms(procedure: &Procedure) -> String {
     let names = procedure.arguments().map(|it| it.name).chain(["ierror"]);
-    let (parameters, arguments): (String, String) =
+    let (parameters, mut arguments): (String, String) =
         names.map(|it| (format!("{it}: Ref,"), format!("{it},"))).unzip();
-    let convert = |Parameter { name, .. }: &Parameter| {
-        format!("let mut {name} = c_descriptor::convert({name}); let {name}: Ref = (&raw mut {name}).cast();")
+    let mut strings = String::new();
+    for Parameter { name, .. } in procedure.arguments().filter(|it| it.kind.base == "string") {
+        strings += &format!("let ({name}, {name}_length) = dialect::string({name});");
+        arguments += &format!("{name}_length,");
+    }
+    let doors = |suffix, module| {
+        let convert = |Parameter { name, .. }: &Parameter| {
+            format!("let mut {name} = {module}::convert({name}); let {name}: Ref = (&raw mut {name}).cast();")
+        };
+        let conversions: String = procedure.buffers().map(convert).collect();
+        let door = |profiling| {
+            let name = format!("{profiling}{}", procedure.specific_name().to_lowercase());
+            format!(
+                "#[unsafe(no_mangle)]\nunsafe extern \"C\" fn {name}_{suffix}({parameters}) \
+                 {{ unsafe {{ {strings} {conversions} {name}_({arguments}) }} }}\n"
+            )
+        };
+        door("") + &door("p")
     };
-    let conversions: String = procedure.buffers().map(convert).collect();
-    let door = |profiling| {
-        let name = format!("{profiling}{}", procedure.specific_name().to_lowercase());
-        format!(
-            "#[unsafe(no_mangle)]\nunsafe extern \"C\" fn {name}_cdesc({parameters}) {{ unsafe {{ {conversions} {name}_({arguments}) }} }}\n"
-        )
-    };
-    if procedure.has_c_form() { door("") + &door("p") } else { String::new() }
+    let forms = [
+        (procedure.has_c_form(), "cdesc", "c_descriptor"),
+        (procedure.takes_descriptors(), "cfi", "dialect"),
+    ];
+    forms.into_iter().filter(|it| it.0).map(|(_, suffix, module)| doors(suffix, module)).collect()
 }
 
 fn entry_point(table: &Table, procedure: &Procedure) -> String {

@@ -22,7 +22,7 @@ const MPIF_FUNCTIONS: [&str; 4] = [
 ];
 
 /// Under `-fdefault-integer-8`, `-freal-8-real-4` and the like, these have no valid kind, and the compiler's error points at them.
-const REQUIREMENTS: [&str; 2] = [
+pub const REQUIREMENTS: [&str; 2] = [
     "integer(36-bit_size(1)), parameter :: MPI_NEEDS_4_BYTE_INTEGERS=0",
     "integer(maxexponent(1._8)-1020), parameter :: MPI_NEEDS_REAL_8=0",
 ];

@@ -15,6 +15,8 @@ mod wide;
 use std::path::PathBuf;
 use std::{env, fs, io};
 
+use module::Language;
+
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=generate");
 
@@ -24,7 +26,8 @@ fn main() -> io::Result<()> {
     fs::write(out.join("mpif.h"), header::mpif_h(&table, false))?;
     fs::write(out.join("buffers.h"), header::mpif_h(&table, true))?;
     fs::write(out.join("wide.h"), header::wide_mpif_h(&table))?;
-    fs::write(out.join("mpi.f90"), module::modules(&table))?;
+    fs::write(out.join("mpi.f90"), module::modules(&table, Language::Gfortran))?;
+    fs::write(out.join("standard.f90"), module::modules(&table, Language::Standard))?;
     fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
     fs::write(out.join("entry.rs"), glue::entry_points(&table) + &followed::entry_points())
 }

@@ -4,18 +4,34 @@
 use std::collections::BTreeMap;
 
 use crate::constants::{self, PROMOTIONS};
-use crate::followed;
 use crate::procedure::{Binding, Procedure, all, handle_types, is_handle, procedures};
 use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+use crate::{followed, header};
 
 /// The hand-written part of `mpi_shoal_common`.
 const COMMON: &str = include_str!("common.f90");
 
-pub fn modules(table: &Table) -> String {
+/// The compiler is to think that this procedure may change a buffer of any type and shape.
+const GFORTRANS_SYNC_REG: &str = "!GCC$ ATTRIBUTES NO_ARG_CHECK :: buf\n    type(*), target :: buf(*)";
+const STANDARD_SYNC_REG: &str = "type(*), target, asynchronous :: buf(..)";
+const SAMPLES: &str = include_str!("samples.f90");
+const LAST_COLUMN: usize = 132;
+
+/// Which compilers a source is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Language {
+    /// With the preprocessor's conditions for each form that the plug-in can pick.
+    Gfortran,
+    /// Fortran 2018 and no more, which `mpifort` builds for any other compiler. See `src/dialect.rs`.
+    Standard,
+}
+
+pub fn modules(table: &Table, language: Language) -> String {
+    let is_gfortran = language == Language::Gfortran;
     let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/table.".to_owned()];
-    lines.push("#ifdef C_DESCRIPTORS\n#define C_FORM(label) bind(c, name=label)\n#else\n#define C_FORM(label)\n#endif".to_owned());
-    lines.extend(common_module(table));
-    let (buffers, renames) = buffers_module(table);
+    lines.extend(is_gfortran.then(|| "#ifdef C_DESCRIPTORS\n#define C_FORM(label) bind(c, name=label)\n#else\n#define C_FORM(label)\n#endif".to_owned()));
+    lines.extend(common_module(table, language));
+    let (buffers, renames) = buffers_module(table, language);
     lines.push(buffers);
     for (name, binding, renames) in [("mpi", Binding::Mpi, &*renames), ("mpi_f08", Binding::F08, "")] {
         lines.push(format!("module {name}\nuse mpi_shoal_common\n{renames}implicit none"));
@@ -24,34 +40,57 @@ pub fn modules(table: &Table) -> String {
             lines.extend(callbacks.map(|callback| abstract_interface(table, callback)));
         }
         lines.extend(constants::particular(table, binding, PROMOTIONS));
-        lines.extend(["", "P"].into_iter().flat_map(|profiling| interfaces(table, binding, profiling)));
-        if binding == Binding::Mpi {
+        lines.extend(
+            ["", "P"].into_iter().flat_map(|profiling| interfaces(table, language, binding, profiling)),
+        );
+        if binding == Binding::Mpi && is_gfortran {
             lines.push(address_interfaces(table));
         }
-        lines.push(followed::generic_interface(binding));
+        lines.extend(is_gfortran.then(|| followed::generic_interface(binding)));
         lines.push("end module\n".to_owned());
         // Open MPI has its `MPIX_` calls in these. By the common block, blocks.c sees that a program uses one.
         lines.push(format!(
             "module {name}_ext\nuse {name}\ninteger, private :: mark\ncommon /shoal_{name}_ext/ mark\nend module\n"
         ));
     }
-    lines.join("\n")
+    if is_gfortran {
+        return lines.join("\n");
+    }
+    // `mpifort` links the code of all but the last two modules, whose blocks would then be in every program.
+    let extensions: Vec<String> = lines.extract_if(.., |it| it.contains("_ext\nuse ")).collect();
+    lines.extend([SAMPLES.to_owned(), "! The extensions".to_owned()]);
+    [lines, extensions].concat().join("\n").lines().map(fold).collect()
+}
+
+/// A line in as many as the standard's limit needs.
+fn fold(line: &str) -> String {
+    match line.get(..LAST_COLUMN - 1).and_then(|head| head.rfind(", ")) {
+        Some(comma) => format!("{}, &\n{}", &line[..comma], fold(&format!("     {}", &line[comma + 1..]))),
+        None => format!("{line}\n"),
+    }
 }
 
 pub fn is_f08_callback(name: &str) -> bool {
     !name.starts_with("T_") && !matches!(name, "Copy_function" | "Delete_function" | "MPIX_Locate_function")
 }
 
-fn common_module(table: &Table) -> Vec<String> {
+fn common_module(table: &Table, language: Language) -> Vec<String> {
     let mut lines = vec!["module mpi_shoal_common\nimplicit none".to_owned()];
     lines.extend(constants::common(table, true, PROMOTIONS));
     // By this block, blocks.c sees that a program has the modules which are found without the plug-in.
-    lines.push(
-        "#ifdef UNKNOWN_FLAGS\ninteger, private :: mark\ncommon /shoal_unknown_flags/ mark\n#endif"
-            .to_owned(),
-    );
-    lines.push(COMMON.to_owned());
-    lines.push(followed::specific_interfaces());
+    let mark = "integer, private :: mark\ncommon /shoal_unknown_flags/ mark";
+    lines.extend(match language {
+        Language::Gfortran => [
+            format!("#ifdef UNKNOWN_FLAGS\n{mark}\n#endif"),
+            COMMON.replace("SYNC_REG", GFORTRANS_SYNC_REG),
+            followed::specific_interfaces(),
+        ],
+        Language::Standard => [
+            mark.to_owned(),
+            COMMON.replace("SYNC_REG", STANDARD_SYNC_REG),
+            format!("{}\nprivate :: MPI_NEEDS_4_BYTE_INTEGERS", header::REQUIREMENTS[0]),
+        ],
+    });
     let mut functions = vec!["contains".to_owned()];
     for name in handle_types(table) {
         lines.push(format!("type, bind(c) :: MPI_{name}\n  integer :: MPI_VAL\nend type"));
@@ -73,21 +112,29 @@ fn common_module(table: &Table) -> Vec<String> {
 
 /// The module, and the statements that give its procedures their plain names. A generic interface would do that too, but
 /// would then refuse an element for an array, as in `MPI_Recv(..., statuses(1, i), ierror)`.
-fn buffers_module(table: &Table) -> (String, String) {
+fn buffers_module(table: &Table, language: Language) -> (String, String) {
     let (mut bodies, mut renames) = (String::new(), String::new());
     for procedure in procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors) {
         for profiling in ["", "P"] {
             let specific = format!("{profiling}{}", procedure.specific_name());
-            bodies += &body(table, &procedure, &specific);
+            bodies += &body(table, language, &procedure, &specific);
             let name = format!("{profiling}{}", prefixed(procedure.name()));
-            let rename = if name == followed::GENERIC { String::new() } else { name + " => " };
+            let rename = if name == followed::GENERIC && language == Language::Gfortran {
+                String::new()
+            } else {
+                name + " => "
+            };
             renames += &format!("use mpi_shoal_buffers, only: {rename}{specific}\n");
         }
     }
     let head = "module mpi_shoal_buffers\nuse mpi_shoal_common\nimplicit none";
     (
         format!("{head}\ninterface\n{bodies}end interface\nend module\n"),
-        format!("#ifndef ADDRESSES\n{renames}#endif\n"),
+        if language == Language::Gfortran {
+            format!("#ifndef ADDRESSES\n{renames}#endif\n")
+        } else {
+            renames
+        },
     )
 }
 
@@ -96,13 +143,18 @@ fn address_interfaces(table: &Table) -> String {
     let mut bodies = String::new();
     for procedure in all(table).filter(|it| !it.has_interface) {
         for profiling in ["", "P"] {
-            bodies += &body(table, &procedure, &format!("{profiling}{}", procedure.specific_name()));
+            bodies += &body(
+                table,
+                Language::Gfortran,
+                &procedure,
+                &format!("{profiling}{}", procedure.specific_name()),
+            );
         }
     }
     format!("#ifdef ADDRESSES\ninterface\n{bodies}end interface\n#endif")
 }
 
-fn interfaces(table: &Table, binding: Binding, profiling: &str) -> Vec<String> {
+fn interfaces(table: &Table, language: Language, binding: Binding, profiling: &str) -> Vec<String> {
     // For each generic name, its specific procedures: their arguments' types, and their interface bodies.
     let mut generics: BTreeMap<String, Vec<(Vec<String>, String)>> = BTreeMap::new();
     let mut plain = Vec::new();
@@ -111,10 +163,10 @@ fn interfaces(table: &Table, binding: Binding, profiling: &str) -> Vec<String> {
     {
         let name = format!("{profiling}{}", procedure.specific_name());
         let types: Vec<String> = procedure.arguments().map(|each| type_of(table, &procedure, each)).collect();
-        let text = body(table, &procedure, &name);
+        let text = body(table, language, &procedure, &name);
         if procedure.has_cptr_form() {
             let address = format!("{ADDRESS}, intent(out) :: baseptr");
-            let twin = body(table, &procedure, &format!("{name}_cptr"))
+            let twin = body(table, language, &procedure, &format!("{name}_cptr"))
                 .replace(&address, "type(c_ptr), intent(out) :: baseptr");
             plain.push(format!("interface {name}\n{text}{twin}end interface"));
         } else if binding == Binding::Mpi {
@@ -141,10 +193,10 @@ fn generic_name(table: &Table, procedure: &Procedure) -> String {
     prefixed(name.strip_suffix("_c").filter(|_| !has_callback).unwrap_or(name))
 }
 
-fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
+fn body(table: &Table, language: Language, procedure: &Procedure, name: &str) -> String {
     let mut names: Vec<&str> = procedure.arguments().map(|each| procedure.keyword(each)).collect();
     let mut lines: Vec<String> =
-        procedure.arguments().map(|each| declaration(table, procedure, each)).collect();
+        procedure.arguments().map(|each| declaration(table, language, procedure, each)).collect();
     if procedure.has_ierror() {
         names.push("ierror");
         let optional = if procedure.binding == Binding::F08 { ", optional" } else { "" };
@@ -154,10 +206,11 @@ fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
         Some(kind) => (format!("{} function", number_type(kind)), "function"),
         None => ("subroutine".to_owned(), "subroutine"),
     };
-    let binding = if procedure.has_c_form() {
-        format!(" C_FORM('{}_cdesc')", name.to_lowercase())
-    } else {
-        String::new()
+    let label = name.to_lowercase();
+    let binding = match language {
+        Language::Gfortran if procedure.has_c_form() => format!(" C_FORM('{label}_cdesc')"),
+        Language::Standard if procedure.takes_descriptors() => format!(" bind(c, name='{label}_cfi')"),
+        _ => String::new(),
     };
     interface_body(&format!("{head} {name}({}){binding}", names.join(", ")), &lines, unit)
 }
@@ -168,11 +221,22 @@ fn interface_body(head: &str, declarations: &[String], unit: &str) -> String {
     format!("  {head}\n{imports}{declarations}  end {unit}\n")
 }
 
-fn declaration(table: &Table, procedure: &Procedure, parameter: &Parameter) -> String {
+fn declaration(table: &Table, language: Language, procedure: &Procedure, parameter: &Parameter) -> String {
     let (name, kind) = (procedure.keyword(parameter), &parameter.kind);
     let kind_type = type_of(table, procedure, parameter);
     if kind_type == CHOICE {
-        return choice_buffer(procedure, name, kind);
+        let declared = choice_buffer(procedure, name, kind);
+        // Only this keeps flang from passing a copy for a vector subscript. A rank that is not the root may pass a constant.
+        let is_ignored = name == "recvbuf" && procedure.parameter("root").is_some();
+        return match language {
+            Language::Standard
+                if procedure.takes_descriptors() && kind.direction != Direction::In && !is_ignored =>
+            {
+                declared.replace(" ::", ", intent(inout) ::")
+            }
+            Language::Standard if !procedure.takes_descriptors() => format!("{CHOICE}, target :: {name}(*)"),
+            _ => declared,
+        };
     }
     let is_one_value = kind.shape == Shape::Scalar && !matches!(&*kind.base, "Status" | "string");
     let intent = match kind.direction {

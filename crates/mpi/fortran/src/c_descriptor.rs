@@ -49,13 +49,25 @@ pub unsafe fn convert(descriptor: Ref) -> Converted {
     // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank.
     let (head, given) =
         unsafe { (&*head, array::<[isize; 3]>((&raw const (*head).dimensions).cast(), (*head).rank)) };
-    let mut dimensions = [Dimension::default(); MOST_DIMENSIONS];
-    for (dimension, &[_, extent, stride]) in dimensions.iter_mut().zip(given) {
-        *dimension = Dimension { stride, lower: 1, upper: extent };
-    }
     let type_code = if head.type_code <= section::COMPLEX { head.type_code } else { section::DERIVED };
-    Converted(
-        Descriptor::with_byte_strides(head.first, head.element_bytes, head.rank, type_code, head.kind),
-        dimensions,
-    )
+    let dimensions = given.iter().map(|&[_, extent, stride]| (extent, stride));
+    Converted::new(head.first, head.element_bytes, (type_code, head.kind), dimensions)
+}
+
+impl Converted {
+    /// Each dimension is `given` as its extent and its stride in bytes.
+    #[inline]
+    pub fn new(
+        first: Ref,
+        element_bytes: usize,
+        (type_code, kind): (u8, u8),
+        given: impl ExactSizeIterator<Item = (isize, isize)>,
+    ) -> Self {
+        let head = Descriptor::with_byte_strides(first, element_bytes, given.len() as i8, type_code, kind);
+        let mut dimensions = [Dimension::default(); MOST_DIMENSIONS];
+        for (dimension, (extent, stride)) in dimensions.iter_mut().zip(given) {
+            *dimension = Dimension { stride, lower: 1, upper: extent };
+        }
+        Self(head, dimensions)
+    }
 }

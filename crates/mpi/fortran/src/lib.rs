@@ -13,6 +13,7 @@
 mod attribute;
 mod c_descriptor;
 mod callback;
+mod dialect;
 mod followed;
 mod format;
 mod handle;

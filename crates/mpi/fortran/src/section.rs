@@ -12,7 +12,7 @@ use crate::number::Number;
 use crate::{Ref, array, c, refuse, sentinel};
 
 const INTEGER: u8 = 1;
-const LOGICAL: u8 = 2;
+pub const LOGICAL: u8 = 2;
 const REAL: u8 = 3;
 pub const COMPLEX: u8 = 4;
 pub const DERIVED: u8 = 5;

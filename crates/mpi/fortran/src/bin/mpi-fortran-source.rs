@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-const FILES: [(&str, &str); 4] = [
+const FILES: [(&str, &str); 5] = [
     ("mpif.h", include_str!(concat!(env!("OUT_DIR"), "/mpif.h"))),
     ("buffers.h", include_str!(concat!(env!("OUT_DIR"), "/buffers.h"))),
     ("wide.h", include_str!(concat!(env!("OUT_DIR"), "/wide.h"))),
     ("mpi.f90", include_str!(concat!(env!("OUT_DIR"), "/mpi.f90"))),
+    ("standard.f90", include_str!(concat!(env!("OUT_DIR"), "/standard.f90"))),
 ];
 
 fn main() -> io::Result<()> {
