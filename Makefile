@@ -24,7 +24,7 @@ BUILD_PROFILE ?= release
 STAGE := build/prefix
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 RELEASE := $(TARGET)/$(BUILD_PROFILE)
-RELEASED := shoal-cli shoal-mpi shoal-fortran shoal-gfortran
+RELEASED := shoal-cli shoal-mpi shoal-fortran shoal-gfortran shoal-mpich
 
 # Copies a file unless it is unchanged, and by renaming, so that running jobs keep the one that they have.
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
@@ -35,6 +35,9 @@ pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/; s|@FL
 
 FORTRAN_FILES := $(RELEASE)/libmpi_fortran.so.1 build/fortran/mpi_fortran_blocks.o
 FORTRAN_LIBRARY := $(notdir $(FORTRAN_FILES))
+
+# MPICH's ABI. The first has all the code, and the others are its names for Fortran and in Debian.
+MPICH_FILES := $(addprefix $(RELEASE)/mpich/,libmpi.so.12 libmpifort.so.12 libmpich.so.12 libmpichfort.so.12)
 
 # gfortran's plug-in picks among these forms of the modules: by the flag that widens reals, then with -c for C descriptors or -a for addresses.
 MODULE_FORMS := $(foreach name,default default-real-8 default-real-16 real-4-real-8 real-4-real-16,$(name) $(name)-c $(name)-a)
@@ -72,7 +75,8 @@ define install_tree
 	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ,$(FORTRAN_FLAGS) ) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@for name in mpi_abi mpi shoal_mpi; do ln -sf libmpi_abi.so.1 "$(1)/lib/lib$$name.so"; done
 	@for name in libmpi.so libmpi_abi.so libmpi_abi.so.1 libmpi_fortran.so $(FORTRAN_LIBRARY); do ln -sf ../$$name "$(1)/lib/shoal/$$name"; done
-	@mkdir -p "$(1)/lib/python"
+	@mkdir -p "$(1)/lib/python" "$(1)/lib/mpich"
+	@for file in $(MPICH_FILES); do $(call put,$$file,"$(1)/lib/mpich/$$(basename $$file)"); done
 	@$(call put,crates/mpi/python/shoal_checkpoint.py,"$(1)/lib/python/shoal_checkpoint.py")
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
@@ -99,7 +103,7 @@ release:
 
 # A make of its own, which sees the dates of what Cargo has just built.
 fortran: release
-	@$(MAKE) --silent --no-print-directory $(FORTRAN_FILES) $(if $(FORTRAN_MODULES),$(MODULE_FORMS:%=build/fortran/%/built))
+	@$(MAKE) --silent --no-print-directory $(FORTRAN_FILES) $(MPICH_FILES) $(if $(FORTRAN_MODULES),$(MODULE_FORMS:%=build/fortran/%/built))
 	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
 
 build/fortran/mpi.o: build/fortran/mpi.f90
@@ -120,6 +124,16 @@ $(RELEASE)/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) cr
 	$(CC) -shared -o $@ $(FORTRAN_OBJECT) -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug \
 		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--disable-new-dtags,--no-undefined \
 		-L$(RELEASE) -lmpi_abi -pthread -ldl -lm
+
+# A wheel has these in lib too, hence the two run paths.
+$(RELEASE)/mpich/libmpi.so.12: $(RELEASE)/libmpi_mpich.a crates/mpi/mpich/exports.map
+	mkdir -p $(@D)
+	$(CC) -shared -o $@ -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug,-z,nodelete \
+		-Wl,--version-script=crates/mpi/mpich/exports.map,-soname,$(@F),-rpath,'$$ORIGIN/shoal:$$ORIGIN/../shoal' \
+		-Wl,--disable-new-dtags,--no-undefined -L$(RELEASE) -Wl,--push-state,--no-as-needed -lmpi_abi -Wl,--pop-state -pthread -ldl -lm
+
+$(filter-out %/libmpi.so.12,$(MPICH_FILES)): $(RELEASE)/mpich/libmpi.so.12
+	$(CC) -shared -o $@ -Wl,-soname,$(@F),-rpath,'$$ORIGIN',--disable-new-dtags,--no-as-needed $<
 
 install: fortran
 	$(call install_tree,$(DESTDIR)$(PREFIX))

@@ -30,6 +30,9 @@ class InstalledTree(BuildHookInterface):
         subprocess.run(["make", tree.relative_to(self.root)], cwd=self.root, check=True)
         for link, target in [(path, path.resolve()) for path in tree.rglob("*") if path.is_symlink()]:
             replace_link(link, target)
+        # Binary wheels such as mpi4py's look for MPICH's library in the environment's own lib.
+        for name in "libmpi.so.12", "libmpifort.so.12":
+            shutil.copy(tree / "lib/mpich" / name, tree / "lib")
         # auditwheel replaces this platform by the oldest manylinux that the binaries run on.
         build_data["tag"] = "py3-none-" + sysconfig.get_platform().replace("-", "_")
         build_data["pure_python"] = False

@@ -9,6 +9,7 @@ mod doctor;
 mod explain;
 mod joining;
 mod launch;
+mod mpich;
 mod mpiexec;
 mod outputs;
 mod print;
@@ -42,6 +43,7 @@ enum Command {
     SuspendTimeouts(status::suspension::Options),
     Explain(explain::Options),
     Bench(bench::Options),
+    Mpich(mpich::Options),
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
     Proxy,
@@ -97,6 +99,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::SuspendTimeouts(options) => status::suspension::suspend(&options).map(|()| 0),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
+        Command::Mpich(options) => mpich::run(options),
         Command::Proxy => launch::serve_as_proxy().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
         Command::Witness { detach: true, .. } => Ok(node_monitor::detach().map(|()| 0)?),

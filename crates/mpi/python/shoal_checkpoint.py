@@ -31,7 +31,8 @@ _variables: dict[str, tuple[int, int]] = {}
 # The modules that have been looked at, and the folders of those that are not the program's own.
 _modules: set[str] = set()
 _INSTALLED = tuple(os.path.join(sysconfig.get_path(name), "") for name in ("stdlib", "purelib", "platlib"))
-_FAULTS = (MPI.ERR_PROC_FAILED, MPI.ERR_REVOKED)
+# MPIX_ERR_PROC_FAILED and MPIX_ERR_REVOKED, which mpi4py's binary wheel has no names for.
+_FAULTS = (101, 103)
 
 
 def _check(code: int) -> None:

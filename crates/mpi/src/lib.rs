@@ -31,6 +31,7 @@
 #![expect(clippy::too_many_arguments, reason = "the standard sets the signatures")]
 
 mod abi;
+mod adapter;
 mod address;
 mod annotation;
 mod argument;

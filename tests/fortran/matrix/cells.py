@@ -131,9 +131,7 @@ class Cell:
             return False
         if not IS_GFORTRAN:
             is_copied = "kept" in self.traits() and self.form.endswith("vector")
-            # Its elements are whole, with the parts that the type has added. The cell means them without.
-            is_extended = self.form.endswith("extended")
-            return "bare" in self.traits() or is_copied or is_extended or (self.hides_flags() and self.flags == "wide")
+            return "bare" in self.traits() or is_copied or (self.hides_flags() and self.flags == "wide")
         may_lose_stores = {"bare", "kept"} <= self.traits() and "-O" in FLAGS[self.flags]
         return names_a_wrong_size or (self.build == "by-hand" and (self.may_be_refused() or may_lose_stores))
 
@@ -141,6 +139,9 @@ class Cell:
         """False if the language itself forbids it, or it could show nothing."""
         form, traits = BUFFERS[self.form], self.traits()
         if "addressed" in traits and traits & {"mpi_f08", "f2008", "by-hand"}:
+            return False
+        # The cell means its elements without the part that their type has added. A C descriptor rightly has them whole.
+        if self.form.endswith("extended") and not IS_GFORTRAN:
             return False
         if form.is_copy and "kept" not in traits:
             return False

@@ -114,7 +114,44 @@ fn gfortran_gets_the_plug_in_by_any_name_and_no_other_compiler_does() {
     assert!(
         tree.shell("ln -s \"$(command -v gfortran)\" fc; SHOAL_FC=./fc mpifort -show").contains("-fplugin=")
     );
-    assert!(!tree.shell("SHOAL_FC=true mpifort -show").contains("-fplugin="));
+    assert!(!tree.shell("XDG_CACHE_HOME=$PWD SHOAL_FC=true mpifort -show").contains("-fplugin="));
+}
+
+/// gfortran stands in for such a compiler. `tests/run other-compilers` tries flang.
+#[test]
+fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake() {
+    let tree = Moved::to("moved");
+    tree.shell(
+        r#"printf '#!/bin/sh\n[ "$*" = --version ] && exec echo Other Fortran\nexec gfortran "$@"\n' > other; chmod +x other
+        export SHOAL_FC=$PWD/other XDG_CACHE_HOME=$PWD/cache
+        rm "$PREFIX"/include/*.mod
+        mpifort -std=f2018 "$PROJECT/count.f90" -o direct
+        mpifort "$PROJECT/../fortran/check.f90" "$PROJECT/../fortran/f08.f90" -o f08
+        FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
+        nm direct | grep -q mpi_allreduce_f08ts_cfi
+        test "$(ls cache/shoal | wc -l)" = 1
+        rm -r cache"#,
+    );
+    tree.assert_runs("direct");
+    tree.assert_runs("in-fortran");
+    assert_eq!(tree.shell("mpiexec -n 3 ./f08").matches("passed").count(), 3);
+}
+
+#[test]
+fn the_wrappers_take_the_queries_and_the_variables_of_mpich_and_open_mpi() {
+    let tree = Moved::to("moved");
+    let prefix = tree.prefix.display();
+    let asked = tree
+        .shell("mpicc --showme:compile; mpicc -compile_info; mpicxx -showme:incdirs; mpifort --showme:libs");
+    assert_eq!(
+        asked,
+        format!("-I{prefix}/include\ncc -I{prefix}/include\n{prefix}/include\nmpi_fortran mpi_abi\n")
+    );
+    let commands = "MPICH_CC=a mpicc --showme:command; OMPI_CXX=b mpicxx --showme:command
+        SHOAL_CC=c OMPI_CC=x mpicc --showme:command; SHOAL_CC=x mpicc -cc=d --showme:command";
+    assert_eq!(tree.shell(commands), "a\nb\nc\nd\n");
+    tree.shell("cc $(mpicc --showme:compile) \"$PROJECT/count.c\" $(mpicc --showme:link) -o count");
+    tree.assert_runs("count");
 }
 
 #[test]

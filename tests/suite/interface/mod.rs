@@ -7,3 +7,4 @@ mod communicators;
 mod examples;
 pub mod fortran;
 mod install;
+mod mpich;

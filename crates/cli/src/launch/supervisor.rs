@@ -506,7 +506,7 @@ impl<'job> Supervisor<'job> {
             Report::OtherLibrary => {
                 if !std::mem::replace(&mut self.has_met_other_library, true) {
                     say(
-                        "this program is not using Shoal but another MPI library, so Shoal's promises and options do not apply; build it with Shoal's mpicc or mpifort",
+                        "this program is not using Shoal but another MPI library, so Shoal's promises and options do not apply; build it with Shoal's mpicc or mpifort, or if it is for MPICH, put `shoal mpich` before it",
                     );
                 }
             }

@@ -2,8 +2,9 @@
 //! `mpi_send_` calls `MPI_Send` and `pmpi_send_` calls `PMPI_Send`, so a profiler in C sees a call once.
 
 use crate::constants::{PROMOTED, TOO_WIDE};
+use crate::conversion::{Body, c_signature, c_type};
 use crate::procedure::{Binding, Procedure, all, is_handle, own_function, procedures};
-use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+use crate::table::{Constant, Direction, Parameter, Shape, Table, prefixed};
 use crate::{reach, wide};
 
 /// The C ABI, as this crate sees it.
@@ -90,16 +91,6 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
     forms.iter().flat_map(|form| [door("", form), door("p", form)]).collect()
 }
 
-/// The statements before and after the call to C, and its arguments.
-#[derive(Default)]
-struct Body {
-    before: String,
-    /// They need what `before` has converted.
-    checks: String,
-    arguments: Vec<String>,
-    after: String,
-}
-
 impl Body {
     fn of(table: &Table, procedure: &Procedure) -> Self {
         let mut body = Self { before: "packing::begin_call();".to_owned(), ..Self::default() };
@@ -172,29 +163,10 @@ impl Body {
     }
 
     fn convert(&mut self, table: &Table, procedure: &Procedure, parameter: &Parameter) {
-        let Parameter { name, kind } = parameter;
-        let argument = match &*kind.base {
-            _ if procedure.is_command_line(parameter) => "std::mem::zeroed()".to_owned(),
-            "MPIX_Resilient_function" => "callback::pass as Ref".to_owned(),
-            "pointer" if *name == "context" => "model".to_owned(),
+        let argument = match &*parameter.kind.base {
             "buffer" => self.buffer(procedure, parameter),
-            "pointer" => self.pointer(procedure, parameter),
-            "string" => self.string(procedure, parameter),
-            "index" => self.index(parameter),
-            // Only the calls that spawn processes have these, and they are not supported.
-            "strings" => "null_mut()".to_owned(),
-            "Status" if kind.shape != Shape::Scalar => format!("sentinel::statuses({name})"),
-            "Status" => format!("sentinel::status({name})"),
-            "int" if name.ends_with("weights") => format!("sentinel::weights({name})"),
-            "int" if *name == "buflen" => {
-                self.before += "let mut room = text::Room::new(buflen.cast());";
-                self.after += "room.finish(flag.cast());";
-                "room.as_c()".to_owned()
-            }
-            base if table.is_callback(base) => callback(name, base),
-            _ if is_handle(table, kind) => self.handles(procedure, parameter),
-            _ if kind.is_indirect() => format!("{name}.cast()"),
-            _ => format!("read({name})"),
+            _ if is_handle(table, &parameter.kind) => self.handles(procedure, parameter),
+            _ => self.plain(table, procedure, parameter),
         };
         self.arguments.push(argument);
     }
@@ -366,56 +338,6 @@ impl Body {
         self.after += "sections.finish();";
     }
 
-    fn pointer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        let width = if procedure.has_narrow_attributes() { "c_int" } else { "isize" };
-        match (*name, kind.direction) {
-            ("attribute_val", Direction::In) => format!("attribute::to_c(read::<{width}>({name}) as isize)"),
-            ("attribute_val", _) => {
-                let keyval = procedure.signature().parameters[1].name;
-                self.before += "let mut value: Ref = null_mut();";
-                self.after += &format!(
-                    "if code == 0 && read::<c_int>(flag) != 0 {{ \
-                     write({name}, attribute::from_c(read({keyval}), value) as {width}); }}"
-                );
-                "(&raw mut value).cast()".to_owned()
-            }
-            ("extra_state", _) => {
-                let callbacks =
-                    procedure.arguments().map(|each| each.name).filter(|name| name.ends_with("_fn"));
-                let callbacks = callbacks.collect::<Vec<_>>().join(", ");
-                let is_narrow = procedure.has_narrow_attributes();
-                format!("callback::state(&[{callbacks}], read::<{width}>({name}) as isize, {is_narrow})")
-            }
-            // In these bindings it is the buffer itself, with no promise of room for an address.
-            ("buffer_addr", _) if procedure.binding == Binding::Mpi => {
-                self.before += "let mut unused: Ref = null_mut();";
-                "(&raw mut unused).cast()".to_owned()
-            }
-            _ => (*name).to_owned(),
-        }
-    }
-
-    fn string(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        if kind.direction == Direction::In {
-            let strips_leading = procedure.name().starts_with("Info_") || *name == "filename";
-            self.before +=
-                &format!("let mut {name}_c = text::to_c({name}, {name}_length, {strips_leading});");
-        } else {
-            self.before += &format!("let mut {name}_c = text::unwritten();");
-            self.after += &format!("text::from_c(&{name}_c, {name}, {name}_length);");
-        }
-        format!("{name}_c.as_mut_ptr().cast()")
-    }
-
-    /// The value set beforehand is for a call that fails without writing one.
-    fn index(&mut self, Parameter { name, kind }: &Parameter) -> String {
-        let (unwritten, count) =
-            if kind.shape == Shape::Scalar { (*name, "1") } else { ("outcount", "read(outcount)") };
-        self.before += &format!("write({unwritten}, c::UNDEFINED);");
-        self.after += &format!("count_from_one({name}.cast(), {count});");
-        format!("{name}.cast()")
-    }
-
     fn handles(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         if kind.shape == Shape::Scalar {
             self.before += &format!("let mut {name}_c = [handle::widen(read({name}))];");
@@ -506,39 +428,6 @@ fn array_length(procedure: &Procedure, name: &str, shape: Shape) -> String {
     };
     let is_large = procedure.parameter(length).is_some_and(|each| each.kind.base == "Count");
     format!("read::<{}>({length}) as i64", if is_large { "i64" } else { "c_int" })
-}
-
-/// Operations and error handlers take everything by reference in C too, so C can call Fortran's directly.
-fn callback(name: &str, base: &str) -> String {
-    let base = base.to_lowercase();
-    let roles = ["copy", "delete", "grequest_query", "grequest_free", "grequest_cancel"];
-    match roles.iter().find(|role| base.contains(*role)) {
-        Some(role) => format!("callback::{role} as Ref"),
-        None => name.to_owned(),
-    }
-}
-
-fn c_signature(table: &Table, signature: &Signature) -> String {
-    let mut parameters: Vec<String> = signature
-        .parameters
-        .iter()
-        .map(|each| format!("{}: {}", each.name, c_type(table, &each.kind)))
-        .collect();
-    parameters.extend(signature.variadic.then(|| "...".to_owned()));
-    let result = signature.result.as_ref().map_or("c_int".to_owned(), |kind| c_type(table, kind));
-    format!("({}) -> {result}", parameters.join(", "))
-}
-
-fn c_type(table: &Table, kind: &Kind) -> String {
-    let base = match &*kind.base {
-        "int" | "logical" | "index" | "count" | "displ" | "triplet" | "Status" => "c_int",
-        "span" | "Aint" => "isize",
-        "Offset" | "Count" => "i64",
-        "double" => "f64",
-        _ if is_handle(table, kind) => "Handle",
-        _ => "Ref",
-    };
-    format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
 }
 
 pub fn count_type(count: &Parameter) -> &'static str {

@@ -1,6 +1,7 @@
 //! Turns `table/` and `fortran.table` into `mpif.h`, the modules' source and the procedures behind them.
 
 mod constants;
+mod conversion;
 mod followed;
 mod glue;
 mod header;

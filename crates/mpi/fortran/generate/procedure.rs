@@ -65,6 +65,7 @@ impl Procedure<'_> {
         let only_in_c = name.starts_with("T_") || name.ends_with("_toint") || name.ends_with("_fromint");
         // Fortran has this as a form of `MPIX_Checkpoint_protect`.
         let only_in_c = only_in_c || name == "MPIX_Checkpoint_follow";
+        let only_in_c = only_in_c || name.starts_with("MPIX_Adapter_");
         let is_old = self.has_narrow_attributes() || NOT_IN_F08.contains(&name);
         !only_in_c
             && match self.binding {

@@ -10,6 +10,7 @@
 
 #![expect(unsafe_code, reason = "Fortran passes raw pointers")]
 
+mod argument;
 mod attribute;
 mod c_descriptor;
 mod callback;
@@ -39,31 +40,9 @@ mod unlinked;
 mod view;
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 
-/// An argument passed by reference.
-type Ref = *mut c_void;
-
-// A callback reads an INTEGER where C has put a handle, and MPI-1's read one where there is an address.
-const _: () = assert!(cfg!(target_endian = "little") && size_of::<isize>() == 8);
-
-unsafe fn read<T>(argument: Ref) -> T {
-    // SAFETY: the caller's contract.
-    unsafe { argument.cast::<T>().read_unaligned() }
-}
-
-unsafe fn write<T>(argument: Ref, value: T) {
-    // SAFETY: the caller's contract.
-    unsafe { argument.cast::<T>().write_unaligned(value) }
-}
-
-/// Sets `ierror`, which `mpi_f08` lets a caller leave out.
-unsafe fn report(ierror: Ref, code: c_int) {
-    if !ierror.is_null() {
-        // SAFETY: the caller's contract.
-        unsafe { write(ierror, code) }
-    }
-}
+use argument::{Ref, array, count_from_one, read, report, write};
 
 thread_local! {
     /// What a refusal starts with, such as `MPI_Send: `.
@@ -100,24 +79,6 @@ fn refuse(cause: &str) -> ! {
 fn narrow(wide: i64) -> c_int {
     wide.try_into()
         .unwrap_or_else(|_| refuse(&format!("the argument {wide} does not fit in MPI's integers of 4 bytes")))
-}
-
-/// An array that C is about to see or has just seen. A negative length is C's to refuse.
-unsafe fn array<'a, T>(first: *const T, length: impl TryInto<usize>) -> &'a [T] {
-    match length.try_into() {
-        // SAFETY: the caller's contract.
-        Ok(length @ 1..) => unsafe { std::slice::from_raw_parts(first, length) },
-        _ => &[],
-    }
-}
-
-/// Turns C's indices into Fortran's. `MPI_UNDEFINED` stays, as an index or as their count.
-unsafe fn count_from_one(indices: *mut c_int, count: c_int) {
-    for place in 0..count.max(0) as usize {
-        // SAFETY: C has just written this many.
-        let index = unsafe { &mut *indices.add(place) };
-        *index += c_int::from(*index >= 0);
-    }
 }
 
 #[allow(dead_code, reason = "generated")]

@@ -5,6 +5,7 @@ pub(crate) mod about;
 pub(crate) mod info;
 pub(crate) mod init;
 pub(crate) mod memory;
+pub(crate) mod tools;
 
 use std::cell::Cell;
 use std::env;

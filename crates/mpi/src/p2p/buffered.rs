@@ -46,7 +46,7 @@ impl Berth {
         if attached.is_some() {
             fail!(ERR_BUFFER, "a buffer is attached already");
         }
-        let buffer = SendBuffer::new(capacity_bytes, BSEND_OVERHEAD as usize);
+        let buffer = SendBuffer::new(capacity_bytes, crate::adapter::bsend_overhead_bytes());
         *attached = Some(Arc::new(Attached { address: address.expose(), size_bytes, buffer }));
         Ok(())
     }
