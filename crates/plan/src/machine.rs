@@ -81,8 +81,8 @@ const INTERFACE_PERCENT: usize = 75;
 
 /// How many messages of one round a node's interface takes side by side. Each further one counts for up to
 /// [`INTERFACE_PERCENT`]. Wider rounds would also keep every rank from its bulk work, and give
-/// each step many times as many packets to lose.
-const PARALLEL_MESSAGES: usize = 8;
+/// each step many times as many packets to lose. This many cover 1,024 nodes in two rounds. See journal/two-hops.md.
+const PARALLEL_MESSAGES: usize = 32;
 
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;

@@ -89,6 +89,25 @@ fn on_a_fast_network_the_main_job_gets_the_same_plans_whatever_rate_was_measured
     }
 }
 
+/// One round would connect every pair of nodes, and a third costs a hop.
+#[test]
+fn the_main_jobs_allreduce_takes_two_hops_at_full_size() {
+    let min = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
+    for (nodes, locals, step) in
+        [(512, 64, "exchange:radix=23x23,leaders=22"), (1024, 192, "exchange:radix=32x32,leaders=31")]
+    {
+        let layout = Arc::new(Layout::block(&vec![locals; nodes]));
+        for link_bytes_per_ms in [6_300_000, 12_500_000, 25_000_000] {
+            let machine = Machine { hop_ns: 63_000, ..bridged(link_bytes_per_ms) };
+            assert_eq!(
+                choose(&layout, &min, &machine, None).name,
+                step,
+                "{link_bytes_per_ms} bytes a millisecond"
+            );
+        }
+    }
+}
+
 /// Slices of 10 KiB took up to 1.4 times as long, since each has a grant and acknowledgements.
 #[test]
 fn a_long_reduce_on_a_slow_link_is_cut_coarsely() {

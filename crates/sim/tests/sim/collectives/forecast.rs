@@ -110,10 +110,10 @@ fn full_nodes_keep_a_fast_link_busy_between_steps() {
 }
 
 #[test]
-fn the_main_job_s_step_takes_three_hops() {
+fn the_main_job_s_step_takes_two_hops() {
     assert_eq!(
         choose(&Arc::new(Layout::block(&[64; 512])), &MIN, &main_cluster().machine(), None).cost.hops,
-        3
+        2
     );
 }
 

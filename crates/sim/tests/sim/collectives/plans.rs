@@ -185,13 +185,17 @@ fn the_first_ranks_of_a_large_node_carry_no_slabs_of_a_transpose() {
 }
 
 #[test]
-fn the_three_hop_allreduce_is_exact_on_512_nodes_of_64() {
+fn the_allreduces_of_two_and_three_hops_are_exact_on_512_nodes_of_64() {
     let case =
         Case::new(Layout::block(&[64; 512]), Collective::Allreduce(Operator::Mix.reduction()), ELEMENT_BYTES);
     let all = candidates(&case.layout, &case.calls[0], &case.machine);
-    let candidate = all.iter().find(|candidate| candidate.cost.hops == 3).expect("512 nodes are 8x8x8");
-    let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
-    case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", candidate.name));
+    let three_hops = all.iter().find(|candidate| candidate.cost.hops == 3).expect("512 nodes are 8x8x8");
+    let two_hops =
+        all.iter().find(|candidate| candidate.answers_to("exchange:radix=23x23,leaders=22")).unwrap();
+    for candidate in [two_hops, three_hops] {
+        let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", candidate.name));
+    }
 }
 
 /// In the second layout, half of the ranks are in order, so some values cover several ranks' shares.
