@@ -6,6 +6,8 @@
 - [plans](plans.md): an algorithm is a pure function to a few strands of steps, and credit is part of the plan.
 - [selection](selection.md): a cost model in integers picks the algorithm, the radix and the leaders.
 - [steady-choice](steady-choice.md): start-up keeps usual values for the cores, so every start chooses the same plan.
+- [two-hops](two-hops.md): a fast card takes 32 messages of a round side by side, so 1,024 nodes need two rounds.
+- [noisy-machines](noisy-machines.md): a rank with its own core stays awake, and start-up times a train of messages.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.

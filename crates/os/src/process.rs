@@ -183,6 +183,12 @@ pub fn preemptions() -> u64 {
     }
 }
 
+/// How many cores the machine has running, whichever of them this process may use.
+pub fn online_cores() -> usize {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.try_into().unwrap_or(1)
+}
+
 /// Asks for this thread to be run in short slices, which lets it preempt others as soon as it wakes. That needs
 /// no privilege and gives it no larger share. Kernels before 6.12 ignore it.
 pub fn request_time_slice(slice: Duration) {

@@ -14,8 +14,8 @@ fn a_link_is_never_faster_than_asked_in_either_direction() {
 }
 
 #[test]
-fn ranks_that_wait_across_long_hops_leave_their_cores_free() {
-    let job = Program::test("waiting").job("leaves_the_core_free");
+fn ranks_that_share_cores_leave_them_free_while_they_wait_across_long_hops() {
+    let job = Program::test("waiting").job("leaves_the_core_free").env("SHOAL_MACHINE", "crowding=2");
     job.layout("2x2").options("--latency 2ms").run().assert_passed();
 }
 

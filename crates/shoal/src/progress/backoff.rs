@@ -1,8 +1,9 @@
 //! What a waiter does between two fruitless passes: spin, then yield, then give up and sleep.
 //!
-//! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Nothing tells
-//! a process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its
-//! yields really gave the core away. Where hops are long, it soon takes short sleeps instead.
+//! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Start-up says whether a
+//! process [may have one](Surroundings), but other jobs may be on the same cores. So it also counts how many of its
+//! yields really gave the core away, and for how long. On a core of its own it stays awake through any wait of a step.
+//! On a shared one it sleeps sooner, and where hops are long it takes short sleeps almost at once.
 
 use std::hint;
 use std::time::{Duration, Instant};
@@ -12,19 +13,45 @@ use shoal_wire::Sources;
 
 use super::home::Home;
 use super::limits::{
-    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
+    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, SAMPLE_YIELDS,
+    SHARED_CORE_ONE_IN, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
+
+/// What start-up knows of a process's place.
+#[derive(Clone, Copy)]
+pub struct Surroundings {
+    pub hop: Duration,
+    /// Ranks to a core.
+    pub crowding: usize,
+    /// The processes of its node, and the cores of its machine.
+    pub locals: usize,
+    pub cores: usize,
+    /// The processor time that its cgroup allows, in cores, if that is limited. Waiting awake would use it up.
+    pub quota_cores: Option<usize>,
+}
+
+impl Surroundings {
+    fn leave_a_core_to_each(self) -> bool {
+        let is_carrier_starved = self.hop >= LONG_HOP && self.cores <= self.locals;
+        self.crowding == 1 && !is_carrier_starved && self.quota_cores.is_none_or(|cores| cores > self.locals)
+    }
+}
 
 #[derive(Default)]
 pub struct Backoff {
-    /// These five are about the time since anything last moved.
+    /// These seven are about the time since anything last moved.
     spins: u32,
     first_yield: Option<Instant>,
     waited: Duration,
+    /// What `waited` was at the last sample, and how much of it has passed in samples that lost the core.
+    sampled: Duration,
+    lost: Duration,
     is_drowsy: bool,
     is_exhausted: bool,
 
     has_long_hops: bool,
+    may_own_core: bool,
+    pub is_idle_spare: bool,
     home: Option<Home>,
     is_crowded: bool,
     yields: u32,
@@ -32,8 +59,9 @@ pub struct Backoff {
 }
 
 impl Backoff {
-    pub fn set_hop(&mut self, hop: Duration) {
-        self.has_long_hops = hop >= LONG_HOP;
+    pub fn set_surroundings(&mut self, surroundings: Surroundings) {
+        self.has_long_hops = surroundings.hop >= LONG_HOP;
+        self.may_own_core = surroundings.leave_a_core_to_each();
     }
 
     /// Says that no core need be shared.
@@ -97,19 +125,30 @@ impl Backoff {
             if !may_sleep {
                 self.spins = 0;
             }
-            return self.give_way(may_sleep);
+            return self.give_way(may_sleep, Instant::now(), preemptions);
         }
         self.spins += if sources == Sources::Node { 1 } else { NETWORK_PASS_WEIGHT };
         hint::spin_loop();
         false
     }
 
-    fn give_way(&mut self, may_sleep: bool) -> bool {
-        let now = Instant::now();
+    /// Whether this wait has so far shown the core to be the waiter's own.
+    fn owns_core(&self) -> bool {
+        let is_shared = self.is_crowded || self.lost > self.waited.max(YIELD_TIME) / SHARED_CORE_ONE_IN;
+        // No core is set aside for those two.
+        let is_bystander = self.is_idle_spare || crate::link::is_keeper();
+        self.may_own_core && !is_bystander && !is_shared
+    }
+
+    fn give_way(&mut self, may_sleep: bool, now: Instant, preemptions: impl FnOnce() -> u64) -> bool {
+        if self.waited.is_zero() {
+            (self.sampled, self.lost) = (Duration::ZERO, Duration::ZERO);
+        }
         let waited = now - *self.first_yield.get_or_insert(now);
         self.waited = waited;
-        self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME;
-        if waited >= LONGEST_YIELD_TIME {
+        let stays_awake = may_sleep && self.owns_core() && waited < OWN_CORE_YIELD_TIME;
+        self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME && !stays_awake;
+        if waited >= LONGEST_YIELD_TIME && !stays_awake {
             self.is_exhausted = true;
             // A caller that polls goes on yielding instead, until a whole sample shows that the core is its
             // own.
@@ -120,8 +159,12 @@ impl Backoff {
         self.yields += 1;
         if self.yields == SAMPLE_YIELDS {
             let before = std::mem::replace(&mut self.preemptions, preemptions());
+            let sample_time = waited.saturating_sub(std::mem::replace(&mut self.sampled, waited));
+            if self.preemptions != before {
+                self.lost += sample_time;
+            }
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
-            self.is_exhausted = waited >= YIELD_TIME;
+            self.is_exhausted = waited >= YIELD_TIME && !stays_awake;
             self.yields = 0;
             if let Some(home) = self.home.filter(|_| self.is_crowded) {
                 home.go();
@@ -138,6 +181,46 @@ mod tests {
     fn after_a_long_wait(is_crowded: bool) -> Backoff {
         let first_yield = Some(Instant::now() - LONGEST_YIELD_TIME);
         Backoff { spins: SPIN_PASSES, first_yield, is_crowded, ..Backoff::default() }
+    }
+
+    const ROOMY: Surroundings =
+        Surroundings { hop: Duration::from_millis(1), crowding: 1, locals: 2, cores: 3, quota_cores: None };
+    const NEAR: Surroundings = Surroundings { hop: Duration::from_micros(50), cores: 2, ..ROOMY };
+
+    /// After how many milliseconds a waiter first sleeps. It yields once a microsecond, and `stall` says for how long it
+    /// is stopped after each millisecond, and whether it sees that as a preemption.
+    fn sleeps_after_ms(surroundings: Surroundings, stall: (Duration, bool)) -> u128 {
+        let (mut backoff, mut now, mut preemptions) = (Backoff::default(), Instant::now(), 0);
+        backoff.set_surroundings(surroundings);
+        for micros in 1.. {
+            backoff.give_way(true, now, || preemptions);
+            if backoff.is_drowsy() || backoff.is_exhausted() {
+                break;
+            }
+            now += Duration::from_micros(1);
+            if micros % 1000 == 0 {
+                (now, preemptions) = (now + stall.0, preemptions + u64::from(stall.1));
+            }
+        }
+        backoff.waited.as_millis()
+    }
+
+    #[test]
+    fn a_rank_with_a_core_of_its_own_stays_awake_through_stolen_time_and_brief_interruptions() {
+        for surroundings in [ROOMY, NEAR, Surroundings { quota_cores: Some(3), ..NEAR }] {
+            for stall in [(Duration::from_millis(4), false), (Duration::from_micros(50), true)] {
+                assert!((250..255).contains(&sleeps_after_ms(surroundings, stall)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_rank_that_shares_its_core_or_has_a_quota_sleeps_soon() {
+        let undisturbed = (Duration::ZERO, false);
+        assert_eq!(sleeps_after_ms(NEAR, (Duration::from_millis(1), true)), 10);
+        assert_eq!(sleeps_after_ms(Surroundings { crowding: 2, ..NEAR }, undisturbed), 10);
+        assert_eq!(sleeps_after_ms(Surroundings { quota_cores: Some(2), ..NEAR }, undisturbed), 10);
+        assert_eq!(sleeps_after_ms(Surroundings { cores: 2, ..ROOMY }, undisturbed), 0);
     }
 
     /// Otherwise it is preempted inside the lock, and its service thread cannot drive the engine.

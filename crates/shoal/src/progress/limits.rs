@@ -25,8 +25,15 @@ pub const FLOOD_TURN_PASSES: u32 = 64;
 /// Yields between two checks of whether the core is shared.
 pub const SAMPLE_YIELDS: u32 = 32;
 
-/// How long a waiter yields before it sleeps.
+/// How long a waiter yields before it sleeps, unless it has a core of its own.
 pub const YIELD_TIME: Duration = Duration::from_millis(10);
+
+/// The same on a core of its own. A virtual core that has halted may come back tens of milliseconds late, so this
+/// outlasts the waits of a step on a busy host. See journal/noisy-machines.md.
+pub const OWN_CORE_YIELD_TIME: Duration = Duration::from_millis(250);
+
+/// A core is not a waiter's own if other threads have had over one part in this many of its wait.
+pub const SHARED_CORE_ONE_IN: u32 = 4;
 
 /// How long a waiter yields when too few yields fit in that time to judge by. Each yield then waits for
 /// hundreds of others.
@@ -58,7 +65,7 @@ pub const SLOW_BEAT_NS: i64 = 1 << 24;
 /// How long a rank on a shared core sleeps when a transpose has nothing for it. See journal/transposes.md.
 pub const NAP_TIME: Duration = Duration::from_micros(500);
 
-/// A hop that dwarfs a wake-up. Beyond it, polling gains nothing, and may starve whatever carries the packets.
+/// Beyond a hop of this length, polling may starve whatever carries the packets, unless a core is left for that.
 pub const LONG_HOP: Duration = Duration::from_micros(300);
 
 /// How long a waiter then yields before a short sleep. It covers a barrier inside the node.

@@ -39,6 +39,7 @@ use shoal_pmi::Bootstrap;
 use shoal_wire::CommId;
 
 use self::alarm::Alarm;
+use self::backoff::Surroundings;
 pub use self::engine_guard::EngineGuard;
 pub(crate) use self::fabric::RealFabric;
 use self::home::Home;
@@ -152,12 +153,20 @@ impl Runtime {
         let mut state = self.lock.enter();
         state.engine.set_machine(machine);
         state.engine.fabric().set_crowding(machine.crowding, directory);
-        state.backoff.set_hop(Duration::from_nanos(machine.hop_ns as u64));
+        let me = state.engine.config().me;
+        let residents = || directory.residents(directory.node_of(me));
+        let locals = residents().count();
+        state.backoff.set_surroundings(Surroundings {
+            hop: Duration::from_nanos(machine.hop_ns as u64),
+            crowding: machine.crowding,
+            locals,
+            cores: shoal_os::process::online_cores(),
+            quota_cores: shoal_os::room::quota_cores(),
+        });
         if machine.crowding == 1 {
-            let me = state.engine.config().me;
-            let residents = || directory.residents(directory.node_of(me));
-            let local = residents().filter(|&process| process < me).count();
-            state.backoff.set_home(Home { local, locals: residents().count() });
+            state
+                .backoff
+                .set_home(Home { local: residents().filter(|&process| process < me).count(), locals });
         }
         self.answer_summons(&mut state);
         State::leave(state);
@@ -253,6 +262,7 @@ impl Runtime {
         recorder.wait(&mut ticket);
         self.progress_until(state, |state| {
             let world = state.engine.world();
+            state.backoff.is_idle_spare = world.is_none();
             let is_called_away = world.is_some() || shoal_program::exit::has_appeal();
             if is_called_away {
                 state.engine.fabric().recorder().leave(ticket);

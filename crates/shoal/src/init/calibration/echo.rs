@@ -7,7 +7,7 @@ use shoal_os::Region;
 use shoal_wire::{Buffer, CommId, Process, Tag};
 use zerocopy::IntoBytes;
 
-use super::limits::LONGEST_LOAD_BYTES;
+use super::limits::{LONGEST_LOAD_BYTES, TRAIN_MESSAGES};
 use super::timing::nanoseconds;
 use crate::Failure;
 use crate::progress::Runtime;
@@ -17,6 +17,8 @@ const DISMISSAL: Tag = 1;
 /// The tag of a message that has the echo make a trip of its own before it answers. It holds two words: to
 /// whom, and with how many bytes.
 const ERRAND: Tag = 2;
+/// The tag of a message that gets no answer.
+const CAR: Tag = 3;
 
 /// One end of the conversation.
 pub struct Echo<'a> {
@@ -41,6 +43,7 @@ pub fn serve(runtime: &Runtime) -> Result<(), Failure> {
         let Outcome::Received(envelope) = echo.receive_from(None)? else { return Ok(()) };
         match envelope.tag {
             CALL => {}
+            CAR => continue,
             ERRAND => {
                 let mut words = [0usize; 2];
                 echo.memory.read(0, words.as_mut_bytes());
@@ -83,6 +86,18 @@ impl<'a> Echo<'a> {
         let sending_ns = nanoseconds(start.elapsed());
         self.receive()?;
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
+    }
+
+    /// The time that one more empty message keeps its sender. The first of a train is left out: it may have to wake
+    /// whatever carries it, which on a virtual machine takes many times as long as the sending.
+    pub fn marginal_sending_ns(&self) -> Result<usize, Failure> {
+        self.send(CAR, 0)?;
+        let start = Instant::now();
+        for _ in 0..TRAIN_MESSAGES {
+            self.send(CAR, 0)?;
+        }
+        let each_ns = nanoseconds(start.elapsed()) / TRAIN_MESSAGES;
+        self.trip(0).map(|_| each_ns)
     }
 
     /// The time of a trip that starts just behind a message of the same size to `other`.

@@ -11,13 +11,16 @@ pub const LONG_SAMPLES: usize = 3;
 /// Samples of a transfer among many pairs of processes.
 pub const SETTLING_SAMPLES: usize = 8;
 
-/// After this long, a series takes no further sample. It outlasts a stall of a few tens of milliseconds.
+/// The messages that are sent back to back to time one of them. More would be likelier to meet a stall.
+pub const TRAIN_MESSAGES: usize = 4;
+
+/// A series takes no further sample once its samples would have taken this long, had none of them been stalled.
 pub const SERIES_TIME: Duration = Duration::from_millis(80);
 
 /// Samples of a transfer agree if they differ by at most one part in this many. That is a quarter of a step between rates.
 pub const AGREEMENT_ONE_IN: usize = 16;
 
-/// While they do not agree, a series goes on for so many samples and for so long.
+/// While they do not agree, a series goes on for so many samples. None goes on for longer than this, stalls included.
 pub const DOUBTFUL_SAMPLES: usize = 24;
 pub const DOUBTFUL_SERIES_TIME: Duration = Duration::from_millis(250);
 

@@ -28,7 +28,7 @@ use self::limits::{
     USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
 use self::stack::Stack;
-use self::timing::{best, confirmed, nanoseconds, preferred, settled, slope, typical, unless_unusual};
+use self::timing::{best, confirmed, least, nanoseconds, preferred, settled, slope, typical, unless_unusual};
 use crate::directory::Directory;
 use crate::init::settings::Settings;
 use crate::progress::Runtime;
@@ -166,17 +166,16 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         echo.trip(0)?;
         let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
         let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
-        let empty_ns = typical(|| Ok(echo.trip(0)?.sending_ns))?;
         // Receiving is taken to cost what sending does, but a hop includes both.
-        let message_ns = hop_ns.min(2 * empty_ns);
+        let message_ns = hop_ns.min(2 * least(|| echo.marginal_sending_ns())?);
         let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()));
         let message_ns = fill(&mut known[Message], || Ok(stack.message_ns(message_ns)))?;
         let hop_ns = stack.hop_ns(hop_ns, message_ns);
         // On a slow link nearby, hop times rate would make a window of less than a packet.
         fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
         fill(&mut known[Socket], || {
-            let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
-            Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns, empty_ns)))
+            let sending_ns = |bytes| least(|| Ok(echo.trip(bytes)?.sending_ns));
+            Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns(EAGER_BYTES)?, sending_ns(0)?)))
         })?;
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);

@@ -17,6 +17,11 @@ pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
     series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4].min(2 * samples[0]))
 }
 
+/// The least of many samples, for work that noise can only make longer.
+pub fn least(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    series(SHORT_SAMPLES, sample).map(|samples| samples[0])
+}
+
 /// The least of a few samples.
 pub fn best(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
     series(LONG_SAMPLES, sample).map(|samples| samples[0])
@@ -44,13 +49,21 @@ pub fn settled(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
 
 /// At least one sample, in rising order.
 fn series(count: usize, mut sample: impl FnMut() -> Result<usize, Failure>) -> Result<Vec<usize>, Failure> {
-    let start = Instant::now();
-    let mut samples = vec![sample()?];
-    while samples.len() < count && start.elapsed() < SERIES_TIME {
+    let (start, mut samples, mut quickest) = (Instant::now(), Vec::new(), Duration::MAX);
+    while samples.is_empty()
+        || samples.len() < count && has_time_left(samples.len(), quickest, start.elapsed())
+    {
+        let began = Instant::now();
         samples.push(sample()?);
+        quickest = quickest.min(began.elapsed());
     }
     samples.sort_unstable();
     Ok(samples)
+}
+
+/// A stall must not use up a series, so each sample counts for as long as the `quickest`. One alone may have been stalled.
+fn has_time_left(taken: usize, quickest: Duration, elapsed: Duration) -> bool {
+    elapsed < DOUBTFUL_SERIES_TIME && (taken == 1 || quickest * (taken as u32) < SERIES_TIME)
 }
 
 pub fn nanoseconds(time: Duration) -> usize {
@@ -90,6 +103,13 @@ mod tests {
     fn a_disturbed_series_goes_on_until_its_quickest_samples_agree() {
         let mut samples = [7400, 11_000, 5200, 3400, 9000, 3450, 3380, 1].into_iter();
         assert_eq!(confirmed(|| Ok(samples.next().unwrap())).unwrap(), 3380);
+    }
+
+    #[test]
+    fn a_stall_does_not_end_a_series_and_slow_samples_do() {
+        let ms = Duration::from_millis;
+        assert!(has_time_left(1, ms(100), ms(100)) && has_time_left(5, ms(2), ms(150)));
+        assert!(!has_time_left(2, ms(50), ms(100)) && !has_time_left(1, ms(900), ms(900)));
     }
 
     #[test]
