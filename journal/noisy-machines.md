@@ -35,3 +35,9 @@ It does not make a send dear, so it shows only the first cause.
 
     bench/testbed/testbed --lib build/prefix,intel --tuned --tenants 10 --delay-us 700 --mbit 1000 --layout 6x2 forecast 100 4 1 100
 
+| Emulated; medians, with the worst run | A step alone, ms | Intel MPI's, in turn | A leg, s | Intel MPI's | Speed of the leg |
+|---|---|---|---|---|--:|
+| 8c0cde75, two runs | 14.2 (14.3) | 9.5 (9.5) | 1.35 (1.39) | 0.99 (1.03) | 0.74 |
+| With both mends, three runs | 9.6 (9.9) | 9.3 (10.1) | 0.95 (1.00) | 0.98 (1.01) | 1.04 |
+
+What is left is the tenants' own time, which every library pays. The earlier build went from 0.65 to 1.10 on the 64 machines.
