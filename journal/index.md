@@ -7,6 +7,7 @@
 - [selection](selection.md): a cost model in integers picks the algorithm, the radix and the leaders.
 - [steady-choice](steady-choice.md): start-up keeps usual values for the cores, so every start chooses the same plan.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.

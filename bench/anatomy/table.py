@@ -7,7 +7,7 @@ from bisect import bisect
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from statistics import correlation, fmean
+from statistics import fmean
 from typing import Any
 
 Record = dict[str, Any]
@@ -70,25 +70,26 @@ def phase_column(machines: list[Machine], phase: str) -> dict[str, str]:
     }
     if any(any(rank["passed"]) for rank in ranks):
         for key, label in ("passed", "A rank's seconds"), ("on_core", "Of those, on a core"):
-            column[f"{label}: {', '.join(ACTIVITIES)}"] = ", ".join(f"{fmean(rank[key][at] for rank in ranks):.3g}" for at in range(4))
+            means = map(fmean, zip(*(rank[key] for rank in ranks)))
+            column[f"{label}: {', '.join(ACTIVITIES)}"] = ", ".join(f"{mean:.3g}" for mean in means)
     tail = [machine for machine, end in zip(machines, ends) if end >= most]
     column["The last tenth's cores: idle; taken by the host"] = f"{cores('idle', among=tail)}; {cores('stolen', among=tail)}"
+    stolen = [machine.share("stolen", span) for machine in machines]
+    column["Taken by the host: from the median machine, and the worst"] = f"{quantile(stolen, 0.5):.0%}, {max(stolen):.0%}"
     return column
 
 
 def print_steps(machines: list[Machine], steps: list[Record]) -> None:
-    home = {rank["rank"]: machine for machine in machines for rank in machine.ranks}
-    print("\n| Steps | How many | Typical, ms | Slowest 1%, ms | The last rank's own wait, ms | Last on the tenth of machines most often last | Link to stolen time |")
-    print("|---|--:|--:|--:|--:|--:|--:|")
-    for beside, label, phase in (0, "With no transpose in flight", "steps alone"), (1, "Beside one", "the leg's transpose"):
-        chosen = [step for step in steps if step["beside"] == beside]
-        times = [step["seconds"] * 1e3 for step in chosen]
-        last = Counter(home[step["last"]].name for step in chosen)
-        worst = sum(count for _, count in last.most_common(max(1, len(machines) // 10))) / len(chosen)
-        stolen = [machine.share("stolen", (machine.of(phase)[0]["began"], machine.ended(phase))) for machine in machines]
-        link = f"{correlation(stolen, [last[machine.name] for machine in machines]):.2f}" if len(set(stolen)) > 1 else ""
-        wait = quantile([step["least_wait"] * 1e3 for step in chosen], 0.5)
-        print(f"| {label} | {len(times)} | {quantile(times, 0.5):.1f} | {quantile(times, 0.99):.1f} | {wait:.1f} | {worst:.0%} | {link} |")
+    home = {rank["rank"]: machine.name for machine in machines for rank in machine.ranks}
+    print("\n| Steps | How many | Typical, ms | Slowest 1%, ms | The last rank's wait, ms | The worst tenth of machines last |")
+    print("|---|--:|--:|--:|--:|--:|")
+    for beside, label in enumerate(["With no transpose in flight", "Beside one"]):
+        if chosen := [step for step in steps if step["beside"] == beside]:
+            typical, slowest = (quantile([step["seconds"] for step in chosen], share) * 1e3 for share in (0.5, 0.99))
+            wait = quantile([step["least_wait"] for step in chosen], 0.5) * 1e3
+            last = Counter(home[step["last"]] for step in chosen).most_common(max(1, len(machines) // 10))
+            worst = sum(count for _, count in last) / len(chosen)
+            print(f"| {label} | {len(chosen)} | {typical:.1f} | {slowest:.1f} | {wait:.1f} | {worst:.0%} |")
 
 
 def main() -> None:
