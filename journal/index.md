@@ -100,6 +100,8 @@
 - [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
 - [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
+- [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
+- [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.

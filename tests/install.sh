@@ -32,6 +32,7 @@ for target; do
             [ -e /etc/libibverbs.d/rxe.driver ] || missing="$missing ibverbs-providers" ;;
         deb) need dh:debhelper dpkg-buildpackage:build-essential ;;
         packages) need modulecmd:environment-modules strace:strace gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf ;;
+        other-compilers) need flang-new-19:flang-19 cmake:cmake ;;
         lint) need shellcheck:shellcheck ;;
         known-issues)
             need bindfs:bindfs fusermount3:fuse3 strace:strace gdb:gdb
@@ -40,7 +41,7 @@ for target; do
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
         solvers) pkg-config --exists lapack 2> /dev/null || missing="$missing liblapack-dev" ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, packages, known-issues, upstream, solvers and rdma" >&2; exit 2 ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, packages, other-compilers, known-issues, upstream, solvers and rdma" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

@@ -1,0 +1,36 @@
+# MPICH's ABI
+
+## The problem
+
+`pip install mpi4py` gave a module that could not be imported, and conda-forge's h5py and PETSc ran on their own MPICH. All of them are built for `libmpi.so.12`.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Build the whole library a second time, with MPICH's constants and status | No cost for a call, but twice the build, and every check of a handle would have two forms |
+| An adapter over the standard ABI, generated from the same table | Chosen. It has no objects of its own, so it cannot disagree with the library |
+| For Fortran, an adapter over `libmpi_fortran` | That library calls `PMPI_Send` by name, and would get the adapter's. So the Fortran procedures are in the adapter, and share the generator's conversions and five modules with Shoal's own |
+
+## What needed care
+
+- **Handles.** Shoal's are positive integers, and run through values that are MPICH's predefined ones: its 352nd operation is `MPI_MAX`. The program gets them with the sign bit set. Five predefined
+  datatypes have that bit too, and the five handles that would look like them take numbers that no handle has. So the translation is exact, and has no table of live objects.
+- **Error codes** keep their text, since only the seven bits of the class are permuted. A callback's own code comes back as it was.
+- **Operations and error handlers** have no extra state, so each different function gets one of 1,024 trampolines.
+- **Outputs** start as a value that no call gives, and are stored only if they have changed. So `MPI_Test` leaves a status alone, and `MPI_ERROR` stays.
+- **`MPI_BSEND_OVERHEAD`** is 96 for MPICH and 512 here, so a buffer of just the right size would have been refused. The adapter tells the library.
+- **The switch** is `shoal mpich PROGRAM`, and no option of `mpiexec`, so that it works under `srun` too. It preloads, since conda's run paths come before `LD_LIBRARY_PATH`.
+  The libraries are in `lib/mpich`, or an installation in `/usr/local` would take over every MPICH program on the machine. Only the wheel has them in `lib`, where mpi4py looks.
+- **A block of 19** in a distributed array is the standard ABI's `MPI_DISTRIBUTE_DFLT_DARG`. It is refused.
+
+## A wrong guess
+
+The library finds mpi4py's hidden communicators by the addresses of a function and a handle, which the adapter replaces. So the adapter first passed on the originals. But mpi4py's wheel
+never calls `MPIX_Comm_revoke`: its source turns ULFM off for MPICH. The mechanism was deleted. With that wheel, `Shrink` is a duplicate and `Agree` an allreduce, and the resilient loop works.
+
+## Evidence
+
+Of 102 cases of the C tests, built with MPICH's header, 99 passed at the first run. One passes MPICH's handles on purpose. Two ran out of their 40 s on busy cores. One of these takes
+a huge array of requests one by one, and the adapter translates the whole array in each call.
+mpi4py's tests found one gap, `MPIX_C_FLOAT16`, which is now `MPI_REAL2`.

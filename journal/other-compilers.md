@@ -1,0 +1,41 @@
+# The Fortran modules for any compiler
+
+## The problem
+
+Of the 87 batch machines that E3SM and CESM list, 64 default to a compiler that is not GNU's. Shoal's modules were `.mod` files of one gfortran, which flang
+rejects with "bad character (0x1f)". Their source, compiled by hand, passed flang's descriptors to code that reads gfortran's.
+
+## The design
+
+The generator writes the modules a second time, as plain Fortran 2018, in which each procedure with a buffer is `bind(c)`. `mpifort` compiles that on first use
+(2.8 s with flang 19, on busy cores) into the user's cache. The key is the compiler's path, its `--version`, the flags that widen `REAL`, and the source. The modules'
+object code is an archive, so no program depends on the cache.
+
+The standard fixes only three members of a C descriptor. There were three ways to learn the rest:
+
+| Way | Verdict |
+|---|---|
+| Compile C against the compiler's `ISO_Fortran_binding.h`, as MPICH and Open MPI do | It needs a C compiler, and the right header. Behind a wrapper such as `ftn` the wrong one is easily found, which gives wrong strides and no error |
+| A table of known layouts, chosen by the `version` member | Only for compilers that we have seen, and the number is no vendor's mark: gfortran's is just 1 |
+| Pass samples of known shape and type as the program loads, and find the members in them | Chosen. It needs no header, and a layout that does not fit the samples is refused |
+
+So `samples.f90` passes a strided section of 7 by 11, arrays of ranks 1 to 3, and one of each type. `dialect.rs` finds the offsets of the rank, the extent, the stride and the
+type's code. CI tries this with gfortran under another name, whose layout and codes differ from flang's.
+
+## What the matrix showed
+
+The first sample, of 960 cells of the two modules with flang 19, had 890 right and 28 refused. The other 42:
+
+| Cells | Cause | What was done |
+|---|---|---|
+| A vector subscript in a receive | flang passes a copy, and says nothing. `asynchronous` makes gfortran refuse it, but not flang | Written buffers are `intent(inout)`, so it does not compile. The cost is that an `intent(in)` array at a broadcast's root does not either. The result of a reduce or a gather is left out, since ranks that are not the root often pass `0` |
+| A vector subscript in a persistent send, or in `MPI_Get_address` | The same copy | Open, and documented. `intent(inout)` there would refuse every `intent(in)` array in an `MPI_Isend` |
+| `-fdefault-real-8` under CMake | CMake asks `mpifort` for its flags once, and never shows it the project's | Most such calls are refused by their buffers. `MPI_Type_size`, `MPI_Get_count` and a count that happens to fill the buffer are wrong, as with gfortran without the plug-in. Open, and documented with its remedy |
+| A `class(cell)` array whose elements are of an extended type | The cell means the elements without the added part, and the descriptor rightly has them whole | The cell is left out for these compilers |
+| `%VAL`, `%REF`, a dummy `type(*) :: x(*)`, and dummies of assumed rank | Not standard, or "not yet implemented" in flang 19 | They do not compile |
+
+`mpif.h` has no interfaces with these compilers, as with any other MPI. Interfaces in standard Fortran do not fit its rule of one line of 66 columns for each statement.
+
+## Not tried
+
+ifx: PyPI has only Intel's runtime, and conda-forge no compiler. flang 22 from conda-forge compiles the modules and refuses the vector subscript, but its runtime could not be had, so nothing was linked.
