@@ -10,6 +10,7 @@
 - [noisy-machines](noisy-machines.md): a rank with its own core stays awake, and start-up times a train of messages.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
+- [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
