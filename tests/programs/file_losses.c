@@ -194,6 +194,15 @@ static void least_permissions(void) {
     close_and_expect_size("tide", size * sizeof(int));
 }
 
+static void umask_forbids_writing(void) {
+    struct stat about;
+    drop_privileges(), umask(0277);
+    OK(MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file));
+    CHECK(!stat("tide", &about) && (about.st_mode & 0777) == 0400, "its mode is %o", about.st_mode);
+    OK(MPI_File_write_at_all(file, rank * sizeof rank, &rank, 1, MPI_INT, IGNORE));
+    close_and_expect_size("tide", size * sizeof(int));
+}
+
 static void names_as_given(void) {
     MPI_Info hints;
     char name[MPI_MAX_INFO_VAL] = "";
@@ -516,6 +525,7 @@ int main(int argc, char **argv) {
         CASE(sync_of_others_data), CASE(error_of_closing), CASE(moved_folder), CASE(removed_sidecar),
         CASE(delete_on_close_of_a_moved_file), CASE(ordered_beside_shared), CASE(seek_beside_writes),
         CASE(pointer_after_failure), CASE(delete_without_inodes), CASE(delete_under_strict_umask), CASE(least_permissions),
+        CASE(umask_forbids_writing),
         CASE(names_as_given), CASE(interleaved_longs), CASE(external_extents), CASE(programs_lock), CASE(size_in_atomic_mode),
         CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error), CASE(no_room_to_unlock),
         CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job),

@@ -166,6 +166,24 @@ static void paused_second_reader(void) {
     size--, finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
+/* Rank 1 holds the first lock that is in the way of all, and rank 2, which is paused, holds a later one. */
+static void paused_later_holder(void) {
+    allocate(8);
+    if (rank > 0) {
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+        tell(0, getpid()), hear(0);
+    } else {
+        pid_t paused = (hear(1), hear(2));
+        kill(paused, SIGSTOP);
+        double start = MPI_Wtime();
+        int error = MPI_Win_lock_all(0, window);
+        CHECK(class_of(error) == MPIX_ERR_PROC_FAILED && MPI_Wtime() - start < 10, "after %.1f s", MPI_Wtime() - start);
+        kill(paused, SIGKILL);
+        tell(1, 0);
+    }
+    size--, finalize_class = MPIX_ERR_PROC_FAILED;
+}
+
 static void put_of_structs_takes_no_memory(void) {
     enum { CELLS = 1 << 19, CELL_BYTES = 24, MOST_KIB = 16 << 10 };
     memset(allocate(CELLS * CELL_BYTES), 0, CELLS * CELL_BYTES);
@@ -459,6 +477,6 @@ int main(int argc, char **argv) {
                           CASE(test_after_a_barrier), CASE(forks_without_descriptors),
                           CASE(window_under_a_mutex_that_fork_takes), CASE(forks_of_a_stranger),
                           CASE(stores_of_a_strangers_orphan),
-                          CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};
+                          CASE(paused_second_reader), CASE(paused_later_holder), CASE(put_of_structs_takes_no_memory)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -1,10 +1,12 @@
 //! What a batch system has given the job that this launcher runs in.
 //!
-//! Other libraries' `mpirun` spreads its ranks over an allocation, and batch scripts count on that. Shoal's starts
-//! nothing on other machines, so it has to notice.
+//! Other libraries' `mpirun` spreads its ranks over an allocation, and batch scripts count on that. Shoal's can only
+//! where the batch system has a starter for it, so it has to notice.
 
-use std::collections::BTreeSet;
-use std::{env, fmt, fs};
+use std::path::Path;
+use std::{env, fmt};
+
+use crate::hosts::{Host, Hosts};
 
 /// Variables that hold a number of nodes.
 const NODE_COUNTS: [&str; 6] =
@@ -49,8 +51,9 @@ impl SeveralNodes {
             return None;
         }
         let counted = NODE_COUNTS.into_iter().find(|&variable| number(variable) > Some(1));
-        let filed = || HOST_FILES.into_iter().find(|&variable| differ(hosts_in_file(variable)));
-        let listed = || HOST_LISTS.into_iter().find(|&list| differ(hosts_in_list(list))).map(|list| list.0);
+        let filed = || HOST_FILES.into_iter().find(|&variable| hosts_in_file(variable).0.len() > 1);
+        let listed =
+            || HOST_LISTS.into_iter().find(|&list| hosts_in_list(list).0.len() > 1).map(|list| list.0);
         let ranged = || ["SLURM_JOB_NODELIST", "SLURM_NODELIST"].into_iter().find(|it| is_range(&text(it)));
         counted.or_else(filed).or_else(listed).or_else(ranged).map(|variable| Self { variable })
     }
@@ -60,8 +63,8 @@ impl fmt::Display for SeveralNodes {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(
             formatter,
-            "this allocation has several nodes (see {}), but Shoal's launcher starts ranks on this one only; to use \
-             them all, start the program with `srun --mpi=pmi2`, MPICH's Hydra, or --machines on each",
+            "this allocation has several nodes (see {}), but Shoal starts ranks on others only as mpiexec, and by srun, \
+             pbs_tmrsh, pbsdsh or blaunch; else use `srun --mpi=pmi2`, MPICH's Hydra, or --machines on each",
             self.variable
         )
     }
@@ -84,28 +87,33 @@ pub fn batch_job_of(machines: usize) -> Option<Vec<String>> {
 /// How many nodes the allocation has, if it says.
 fn nodes() -> Option<usize> {
     let hosts = HOST_FILES.map(hosts_in_file).into_iter().chain(HOST_LISTS.map(hosts_in_list));
-    let mut counts = hosts.map(|hosts| BTreeSet::from_iter(hosts).len());
+    let mut counts = hosts.map(|hosts| hosts.0.len());
     NODE_COUNTS.into_iter().find_map(number).or_else(|| counts.find(|&count| count > 0))
 }
 
 /// How many tasks the allocation is for, if there is one.
 pub fn tasks() -> Option<usize> {
     let counted = TASK_COUNTS.into_iter().find_map(number);
-    counted.or_else(|| Some(hosts_in_file("PBS_NODEFILE").len())).filter(|&tasks| tasks > 0)
+    counted.or_else(|| Some(hosts_in_file("PBS_NODEFILE").slots())).filter(|&tasks| tasks > 0)
 }
 
-fn hosts_in_file(variable: &str) -> Vec<String> {
-    let lines = fs::read_to_string(text(variable)).unwrap_or_default();
-    let hosts = lines.lines().filter_map(|line| line.trim().split([' ', '\t', ':', '#']).next());
-    hosts.filter(|host| !host.is_empty()).map(Into::into).collect()
+/// The nodes of an allocation of PBS or LSF, each with a slot for each of its tasks.
+pub fn hosts() -> Option<Hosts> {
+    let filed = ["PBS_NODEFILE", "LSB_DJOB_HOSTFILE"].into_iter().map(hosts_in_file);
+    filed.chain(HOST_LISTS.map(hosts_in_list)).find(|hosts| !hosts.0.is_empty())
 }
 
-fn hosts_in_list((variable, words): (&str, usize)) -> Vec<String> {
-    text(variable).split_whitespace().step_by(words).map(Into::into).collect()
+fn hosts_in_file(variable: &str) -> Hosts {
+    Hosts::from_file(Path::new(&text(variable))).unwrap_or_default()
 }
 
-fn differ(hosts: Vec<String>) -> bool {
-    BTreeSet::from_iter(hosts).len() > 1
+fn hosts_in_list((variable, words): (&str, usize)) -> Hosts {
+    let (list, mut hosts) = (text(variable), Hosts::default());
+    for entry in list.split_whitespace().collect::<Vec<_>>().chunks(words) {
+        let slots = entry.get(1).and_then(|it| it.parse().ok()).unwrap_or(1);
+        hosts.add(Host { name: entry[0].to_owned(), slots });
+    }
+    hosts
 }
 
 /// Whether a Slurm host list, such as `a,b` or `rack-1n[3-8]`, names several.

@@ -7,6 +7,7 @@ mod case;
 mod cluster;
 mod doctor;
 mod explain;
+mod hosts;
 mod joining;
 mod launch;
 mod mpich;
@@ -81,6 +82,11 @@ fn main() -> ExitCode {
 fn obey(mut words: Vec<OsString>) -> Result<u8> {
     if words.get(1).is_some_and(|word| word == srun::TASK) {
         return mpiexec::run_as_task(words.split_off(1));
+    }
+    match words.get(1).and_then(|word| word.to_str()) {
+        Some(launch::batch::AGENT) => return launch::batch::run_agent(&words[2..]),
+        Some(launch::batch::MACHINE) => return launch::batch::run_machine(&words[2..]),
+        _ => {}
     }
     let name = words.first().and_then(|path| Path::new(path).file_name());
     if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {

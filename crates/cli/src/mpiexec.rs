@@ -4,14 +4,18 @@
 //! change the job's speed draws a warning, so that the script still runs. One that would change what the job is, and
 //! cannot be honoured, is refused.
 
+use std::collections::VecDeque;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::vec::IntoIter;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 
 use crate::allocation::{self, SeveralNodes};
+use crate::hosts::{self, Hosts};
+use crate::launch::batch::{self, Starter};
 use crate::launch::{self, FAULTS_HELP, Program};
 use crate::run::{self, Setup, warn};
 use crate::srun::{self, Spread};
@@ -19,16 +23,19 @@ use crate::srun::{self, Spread};
 pub const HELP: &str = "\
 As mpiexec or mpirun, it also takes these, with one dash or two:
   -n, -np, -c RANKS     The ranks of the program that follows [default: the batch job's tasks, or 1]
-  -ppn, -npernode RANKS Put so many ranks on each emulated node; so does -map-by ppr:RANKS:node
+  -ppn, -npernode RANKS Put so many ranks on each node, which outside a batch job is emulated; so does -map-by ppr:RANKS:node
   -wdir DIRECTORY       Start the program there
   -env NAME VALUE       Set a variable for the program; -genv sets it for all programs
   -x NAME=VALUE         As -genv before the first program, and as -env before a later one
-  -host HOST[:RANKS]    Only this machine can be named; see --machines for several
+  -host HOST[:RANKS],.. The hosts, which can be others than this one under PBS and LSF; else see --machines
+  -hostfile, -f FILE    The same from a file, which -machinefile names too
+  -configfile FILE      The programs, each on a line as between colons; so does --app
   : PROGRAM ...         Another program, with its own -n, -wdir, -env and -x, whose ranks come next
-These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -envall, -genvall, -rank-by slot.
-Other values of -rank-by, and -mca, are ignored with a warning.
-In a Slurm allocation of several nodes, it has srun start the ranks. In one of another batch system, it refuses to
-start several ranks. With -host or --machines it does neither.";
+These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -envall, -genvall, -envlist, -genvlist,
+-rank-by slot, -disable-auto-cleanup, -with-ft. Other values of -rank-by, -mca, -launcher and -prefix are ignored with a warning.
+-iface sets SHOAL_ADDRESS, and MPIEXEC_TIMEOUT stands in for --timeout.
+In an allocation of several nodes, it has Slurm, PBS or LSF start the ranks. In one of another batch system, it refuses to
+start several ranks. With `-host localhost` or --machines it does neither.";
 
 /// Run an MPI program. This is `shoal run`, with the flags of other launchers as well
 #[derive(clap::Parser)]
@@ -50,8 +57,10 @@ struct Translation {
     ranks: Option<usize>,
     ranks_per_node: Option<usize>,
     environment: Vec<(OsString, OsString)>,
-    /// Whether `-host` has chosen this machine.
-    names_host: bool,
+    /// Those of `-host` and `-hostfile`.
+    hosts: Hosts,
+    /// Whether a program but the first has named hosts of its own.
+    has_hosts_for_each: bool,
     /// Whether `-map-by node` deals the ranks to the nodes in turn.
     is_cyclic: bool,
     may_oversubscribe: bool,
@@ -66,14 +75,29 @@ struct Section {
     ranks: Option<usize>,
     /// What `-host` has room for, which stands in for a missing `-n`.
     slots: Option<usize>,
+    /// The file whose lines stand in for this section.
+    file: Option<PathBuf>,
 }
 
 /// Runs the job of a whole command line, and returns its exit status.
 pub fn run(words: Vec<OsString>) -> Result<u8> {
     let (mut translation, setup) = read(&words)?;
+    let is_elsewhere = translation.hosts.first_other().is_some();
     // A script's serial steps are often started with `-n 1`.
     let needs_all_nodes = setup.leaves_hosts_open() && translation.ranks != Some(1);
-    if let Some(allocation) = SeveralNodes::from_env().filter(|_| needs_all_nodes) {
+    let allocation = SeveralNodes::from_env().filter(|_| needs_all_nodes);
+    if let Some(starter) =
+        Starter::find().filter(|_| is_elsewhere || (allocation.is_some() && !srun::can_start_step()))
+    {
+        return translation.spread(&setup, &starter);
+    }
+    if let Some(other) = translation.hosts.first_other() {
+        bail!(
+            "{} is not this machine, and Shoal starts nothing on other hosts but by a batch system: run it on each with --machines, or leave the hosts to Slurm",
+            other.name
+        );
+    }
+    if let Some(allocation) = allocation {
         ensure!(srun::can_start_step(), "{allocation}; to use only this one, add `-host localhost`");
         translation.warnings.iter().for_each(warn);
         setup.binding.warn_of_unknown_words();
@@ -102,6 +126,13 @@ pub fn run_as_task(words: Vec<OsString>) -> Result<u8> {
     srun::run_rank(&setup, &translation.programs)
 }
 
+/// Runs one machine's part of a job that was [spread](batch).
+pub fn run_as_machine(options: Vec<OsString>, programs: Vec<Program>) -> Result<u8> {
+    let mut setup = Translation { options, ..Translation::default() }.setup(&"mpiexec".into())?;
+    setup.is_sent = true;
+    run::start(setup, programs)
+}
+
 fn read(words: &[OsString]) -> Result<(Translation, Setup)> {
     let translation = translate(words[1..].to_vec())?;
     let setup = translation.setup(&words[0])?;
@@ -111,13 +142,27 @@ fn read(words: &[OsString]) -> Result<(Translation, Setup)> {
 
 fn translate(words: Vec<OsString>) -> Result<Translation> {
     let mut translation = Translation::default();
-    let sections: Vec<_> = words.split(|word| word == ":" || word == srun::COLON).collect();
-    for &section in &sections {
-        let first_rank = translation.ranks.unwrap_or(0);
-        let Section { program, ranks, slots } = translation.read_section(Vec::from(section).into_iter())?;
-        ensure!(sections.len() == 1 || !program.words.is_empty(), "a colon needs a program on each side");
+    // Each with what the command line has said of it, if it is a line of a file.
+    let mut sections: VecDeque<_> = between_colons(&words).map(|words| (words, None)).collect();
+    while let Some((words, given)) = sections.pop_front() {
+        let (first_rank, is_line) = (translation.ranks.unwrap_or(0), given.is_some());
+        let Section { program, ranks, slots, file } = translation.read_section(words.into_iter(), given)?;
+        if let Some(file) = file {
+            ensure!(!is_line, "a file of programs cannot name another");
+            ensure!(
+                program.words.is_empty() && ranks.is_none(),
+                "-configfile has the programs and their counts; give no other"
+            );
+            let lines = programs_in(&file).with_context(|| format!("-configfile {}", file.display()))?;
+            lines.into_iter().rev().for_each(|line| sections.push_front((line, Some(program.clone()))));
+            continue;
+        }
+        let is_sole = sections.is_empty() && translation.programs.is_empty();
+        ensure!(!is_line || !program.words.is_empty(), "a line of -configfile names no program");
+        ensure!(is_sole || !program.words.is_empty(), "a colon needs a program on each side");
         translation.programs.push(Program { first_rank, ..program });
-        let ranks = ranks.or(slots).or((sections.len() > 1).then_some(1));
+        let ranks =
+            ranks.or(slots.filter(|_| translation.ranks_per_node.is_none())).or((!is_sole).then_some(1));
         translation.ranks = ranks.map(|ranks| first_rank + ranks);
     }
     for program in &mut translation.programs {
@@ -126,9 +171,71 @@ fn translate(words: Vec<OsString>) -> Result<Translation> {
     Ok(translation)
 }
 
+fn between_colons(words: &[OsString]) -> impl Iterator<Item = Vec<OsString>> {
+    words.split(|word| word == ":" || word == srun::COLON).map(Vec::from)
+}
+
+/// The words of each program in a file of them. Quotes, comments and continued lines are as in a shell.
+fn programs_in(file: &Path) -> Result<Vec<Vec<OsString>>> {
+    let mut programs = Vec::new();
+    for line in hosts::text_of(file)?.replace("\\\n", "").lines() {
+        let words = shlex::split(line).with_context(|| format!("a quote is not closed in `{line}`"))?;
+        let words: Vec<_> = words.into_iter().map(OsString::from).collect();
+        programs.extend(between_colons(&words).filter(|it| !it.is_empty()));
+    }
+    ensure!(!programs.is_empty(), "it names no program");
+    Ok(programs)
+}
+
 impl Translation {
-    fn read_section(&mut self, mut words: IntoIter<OsString>) -> Result<Section> {
-        let mut section = Section::default();
+    /// Runs the job on the hosts that were named, or else on those of the allocation.
+    fn spread(mut self, setup: &Setup, starter: &Starter) -> Result<u8> {
+        setup.check_for_real_nodes()?;
+        ensure!(
+            !self.has_hosts_for_each,
+            "hosts cannot be named for each program; name all before the first, in the order of the ranks"
+        );
+        let named = Some(std::mem::take(&mut self.hosts)).filter(|it| !it.0.is_empty());
+        let mut hosts =
+            named.or_else(allocation::hosts).context("the batch system does not list this job's nodes")?;
+        if let Some(each) = self.ranks_per_node.or(setup.binding.ranks_per_machine()?) {
+            hosts.0.iter_mut().for_each(|host| host.slots = each);
+            ensure!(
+                self.ranks.is_none_or(|ranks| ranks + setup.spares as usize <= hosts.slots()),
+                "{} nodes of {each} have no room for so many ranks; raise -ppn, or lower -n",
+                hosts.0.len()
+            );
+        }
+        let processes = self.ranks.map_or(hosts.slots(), |ranks| ranks + setup.spares as usize);
+        if self.is_cyclic && !self.options.contains(&"--place".into()) {
+            self.options.extend(["--place".into(), "cyclic".into()]);
+        }
+        self.warnings.iter().for_each(warn);
+        let is_for_all = |pair: &&_| self.programs.iter().all(|program| program.environment.contains(pair));
+        let environment =
+            env::vars_os().chain(self.programs[0].environment.iter().filter(is_for_all).cloned()).collect();
+        batch::run_on_hosts(
+            starter,
+            &hosts.share(processes, self.is_cyclic),
+            self.options,
+            self.programs,
+            environment,
+        )
+    }
+
+    fn note_hosts(&mut self, hosts: Hosts, section: &mut Section) {
+        // One bare name says only where.
+        if hosts.slots() > 1 || section.slots.is_some() {
+            *section.slots.get_or_insert(0) += hosts.slots();
+        }
+        self.has_hosts_for_each |= !self.programs.is_empty();
+        hosts.0.into_iter().for_each(|host| self.hosts.add(host));
+    }
+
+    fn read_section(&mut self, mut words: IntoIter<OsString>, given: Option<Program>) -> Result<Section> {
+        let Program { environment, directory, .. } = given.unwrap_or_default();
+        let mut section =
+            Section { program: Program { environment, ..Program::default() }, ..Section::default() };
         while let Some(word) = words.next() {
             let Some(flag) = word.to_str().filter(|word| word.starts_with('-')) else {
                 section.program.words.push(word);
@@ -146,6 +253,7 @@ impl Translation {
             ensure!(attached.is_none(), "{name} takes no value");
         }
         section.program.words.extend(words);
+        section.program.directory = section.program.directory.or(directory);
         Ok(section)
     }
 
@@ -158,7 +266,9 @@ impl Translation {
         let program = &mut section.program;
         match flag.trim_start_matches('-') {
             "n" | "np" | "c" => set_once(flag, &mut section.ranks, count(flag, value()?)?)?,
-            "ppn" | "npernode" | "N" => set_once(flag, &mut self.ranks_per_node, count(flag, value()?)?)?,
+            "ppn" | "npernode" | "N" | "perhost" => {
+                set_once(flag, &mut self.ranks_per_node, count(flag, value()?)?)?
+            }
             "wdir" | "wd" => set_once(flag, &mut program.directory, value()?.into())?,
             "env" => program.environment.push(variable(value()?, value)?),
             "genv" => self.environment.push(variable(value()?, value)?),
@@ -176,13 +286,23 @@ impl Translation {
                 }
             },
             "host" | "hosts" | "H" => {
-                let slots = local_slots(flag, &value()?.to_string_lossy())?;
-                section.slots = slots.map(|slots| slots + section.slots.unwrap_or(0)).or(section.slots);
-                self.names_host = true;
+                let hosts = Hosts::from_list(&value()?.to_string_lossy()).context(flag.to_owned())?;
+                self.note_hosts(hosts, section);
             }
-            "hostfile" | "machinefile" | "f" => bail!("{ONLY_HERE}"),
+            "hostfile" | "machinefile" | "f" | "default-hostfile" => {
+                let file = PathBuf::from(value()?);
+                let hosts = Hosts::from_file(&file).with_context(|| format!("{flag} {}", file.display()))?;
+                self.note_hosts(hosts, section);
+            }
+            "configfile" | "app" => set_once(flag, &mut section.file, value()?.into())?,
+            "iface" => self.environment.push(("SHOAL_ADDRESS".into(), value()?)),
+            "envlist" | "genvlist" | "with-ft" => drop(value()?),
+            "launcher" | "bootstrap" | "rmk" | "prefix" => {
+                self.warnings
+                    .push(format!("ignoring `{flag} {}`: Shoal has no use for it", value()?.display()));
+            }
             "oversubscribe" => self.may_oversubscribe = true,
-            "allow-run-as-root" | "envall" | "genvall" => {}
+            "allow-run-as-root" | "envall" | "genvall" | "disable-auto-cleanup" => {}
             "rank-by" => match value()? {
                 order if order.eq_ignore_ascii_case("slot") => {}
                 order => self
@@ -190,7 +310,7 @@ impl Translation {
                     .push(format!("ignoring `{flag} {}`: --place orders the ranks", order.display())),
             },
             "map-by" => self.read_mapping(flag, value()?)?,
-            "mca" => {
+            "mca" | "gmca" | "omca" | "prtemca" | "pmixmca" => {
                 let setting = format!("{flag} {} {}", value()?.display(), value()?.display());
                 self.warnings.push(format!("ignoring `{setting}`: it is a setting of Open MPI's"));
             }
@@ -223,7 +343,17 @@ impl Translation {
     fn setup(&self, command: &OsString) -> Result<Setup> {
         let Options { mut setup } =
             crate::parse([command].into_iter().chain(&self.options).cloned().collect())?;
-        setup.is_host_chosen = self.names_host;
+        setup.is_host_chosen = !self.hosts.0.is_empty();
+        // As for MPICH, a number below 1 sets no limit.
+        let limit = env::var("MPIEXEC_TIMEOUT").unwrap_or_default();
+        if setup.timeout.is_none()
+            && !limit.trim().is_empty()
+            && !limit.trim().parse::<i64>().is_ok_and(|it| it < 1)
+        {
+            setup.timeout = Some(
+                run::timeout(limit.trim()).map_err(|why| anyhow!("MPIEXEC_TIMEOUT is `{limit}`: {why}"))?,
+            );
+        }
         Ok(setup)
     }
 
@@ -257,8 +387,6 @@ impl Translation {
     }
 }
 
-const ONLY_HERE: &str = "Shoal starts nothing on other hosts: run it on each with --machines, or use srun";
-
 fn set_once<T: PartialEq>(flag: &str, place: &mut Option<T>, value: T) -> Result<()> {
     ensure!(
         place.as_ref().is_none_or(|old| *old == value),
@@ -287,16 +415,4 @@ fn variable(word: OsString, next: impl FnOnce() -> Result<OsString>) -> Result<(
     let is_launchers = ["PMI_FD", "PMI_RANK", "PMI_SIZE", "SHOAL_NODE"].iter().any(|own| name == *own);
     ensure!(!is_launchers, "{} cannot be given: the launcher sets it for each rank", name.display());
     Ok((name, value))
-}
-
-/// How many ranks a list of `HOST[:RANKS]` has room for. `None` for one bare name, which says only where.
-fn local_slots(flag: &str, hosts: &str) -> Result<Option<usize>> {
-    let this_host = shoal::init::host_name();
-    let mut total = 0;
-    for host in hosts.split(',') {
-        let (name, slots) = host.split_once(':').unwrap_or((host, "1"));
-        ensure!(["localhost", "127.0.0.1", &this_host].contains(&name), ONLY_HERE);
-        total += count(flag, slots.into())?;
-    }
-    Ok(hosts.contains([',', ':']).then_some(total))
 }

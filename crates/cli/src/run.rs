@@ -104,6 +104,10 @@ pub struct Setup {
     /// Whether the user has asked for this machine by name.
     #[arg(skip)]
     pub is_host_chosen: bool,
+
+    /// Whether `mpiexec` has started this launcher, as one of several.
+    #[arg(skip)]
+    pub is_sent: bool,
 }
 
 impl Setup {
@@ -151,6 +155,7 @@ impl From<Cluster> for Setup {
             machines: None,
             endpoints: Endpoints::default(),
             is_host_chosen: false,
+            is_sent: false,
         }
     }
 }
@@ -195,6 +200,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         timeout,
         machines,
         endpoints,
+        is_sent,
         ..
     } = setup;
     let time_limit = timeout.and_then(|time| Instant::now().checked_add(time));
@@ -282,6 +288,13 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     if let Some(allocation) = unused_nodes {
         warn(allocation);
     }
+    // With `mpiexec`, the counts before the colons are those of the whole job, as the user expects.
+    if let ([_, .., last], true) = (&job.programs[..], meeting.is_some() && !is_sent) {
+        let first = last.first_rank;
+        warn(format_args!(
+            "with --machines, every rank of the whole job from {first} on runs the last program"
+        ));
+    }
     warn_of_surprises(&job, &settings, meeting.is_some());
     launch::launch(&job, meeting)
 }
@@ -304,12 +317,6 @@ fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
     if settings.spares != 0 && settings.spares != job.spares {
         warn("ignoring SHOAL_SPARES, which is for other launchers; use --spares");
     }
-    if let ([_, .., last], true) = (&job.programs[..], has_machines) {
-        let first = last.first_rank;
-        warn(format_args!(
-            "with --machines, every rank of the whole job from {first} on runs the last program"
-        ));
-    }
     // Task 1 speaks for all. Task 0 may be an interactive shell, whose siblings do nothing.
     if let Some(ForeignTask { launcher, rank: Some(1), .. }) =
         ForeignTask::from_env().filter(|_| !has_machines)
@@ -327,7 +334,7 @@ fn with_spares(ranks: &Layout, spares: usize) -> Layout {
     Layout::new((0..ranks.size()).map(|rank| ranks.node_of(rank)).chain(spare_nodes))
 }
 
-fn timeout(text: &str) -> Result<Duration, String> {
+pub fn timeout(text: &str) -> Result<Duration, String> {
     let time = text
         .parse::<u32>()
         .map_or_else(|_| units::duration(text), |seconds| Ok(Duration::from_secs(seconds.into())))?;

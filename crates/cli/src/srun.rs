@@ -137,7 +137,7 @@ pub fn run_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     let index = Program::number(programs, rank);
     let program = &programs[index];
     let mut command = program.command();
-    command.env("SHOAL_PROGRAM", index.to_string());
+    command.env("SHOAL_PROGRAM", index.to_string()).envs(launch::place_on_node(local, locals));
     if let Some(processors) = setup.binding.plan(locals, |it| (it == local).then_some(rank)).get(local) {
         shoal_os::launch::start_bound(&mut command, processors);
     }

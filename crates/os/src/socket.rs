@@ -141,7 +141,10 @@ fn attach(socket: impl AsFd, option: libc::c_int, program: &[[u32; 4]]) -> io::R
         k,
     };
     let mut instructions: Vec<_> = program.iter().map(instruction).collect();
-    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    // A `sock_fprog`, whose padding after the length is zero here. valgrind reports it otherwise.
+    const _: () =
+        assert!(cfg!(target_endian = "little") && size_of::<libc::sock_fprog>() == size_of::<[usize; 2]>());
+    let program = [instructions.len(), instructions.as_mut_ptr().expose_provenance()];
     set_option(socket, libc::SOL_SOCKET, option, program)
 }
 

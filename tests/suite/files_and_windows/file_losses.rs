@@ -77,6 +77,7 @@ fn deleting_works_under_any_umask() {
 fn a_new_file_gets_the_least_permissions_even_if_they_forbid_writing() {
     passes("least_permissions 0", "2,1");
     passes("least_permissions 1", "2,1");
+    passes("umask_forbids_writing", "2,1");
 }
 
 #[test]

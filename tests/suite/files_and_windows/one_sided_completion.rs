@@ -31,6 +31,11 @@ fn a_writer_notices_the_pause_of_any_reader() {
 }
 
 #[test]
+fn locking_all_notices_the_pause_of_any_holder() {
+    assert_eq!(run("1x3", "paused_later_holder").assert_passed_with_status(KILLED), 2);
+}
+
+#[test]
 fn a_get_with_a_request_has_its_data_or_an_error() {
     passes_on("2x1", "block", "window_completion", "gets_while_the_window_fails");
 }

@@ -2,6 +2,7 @@
 
 #[path = ""]
 mod long {
+    mod batch;
     mod closed_descriptors;
     mod containers_and_limits;
     mod exit_status;

@@ -17,6 +17,7 @@
 //!
 //! A job on several [machines] has one supervisor on each.
 
+pub mod batch;
 pub mod capacity;
 mod clock;
 mod console;
@@ -57,7 +58,7 @@ pub use self::guard::guard;
 use self::injector::Injector;
 pub use self::machines::{Departure, Endpoints, Machines, meet};
 use self::machines::{Meeting, Tree};
-pub use self::program::Program;
+pub use self::program::{Program, place_on_node};
 use self::proxies::Proxies;
 pub use self::proxy::serve_as_proxy;
 pub use self::site::Site;

@@ -3,6 +3,7 @@
 use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -15,6 +16,9 @@ use shoal_plan::Rank;
 
 /// Those for C and Fortran, since Open MPI 3.
 const OPEN_MPI_LIBRARIES: [&str; 2] = ["libmpi.so.40", "libmpi_mpifh.so"];
+
+/// How much of a script Linux reads to find its interpreter.
+const SCRIPT_HEAD_BYTES: u64 = 256;
 
 /// One of a job's programs. Most jobs have one, but a model may be launched together with its I/O servers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,13 +50,36 @@ impl Program {
 
     /// Whether the executable was built with Open MPI. That speaks no PMI-1, so each of its ranks would run alone.
     pub fn needs_open_mpi(&self) -> bool {
+        let libraries = self.file().and_then(|file| needed_libraries(&file)).unwrap_or_default();
+        libraries.iter().any(|name| OPEN_MPI_LIBRARIES.iter().any(|it| name.starts_with(it)))
+    }
+
+    /// Why the kernel may not find a program that exists: it is a script, whose interpreter does not.
+    pub fn missing_interpreter(&self) -> Option<String> {
+        let mut start = Vec::new();
+        File::open(self.file()?).ok()?.take(SCRIPT_HEAD_BYTES).read_to_end(&mut start).ok()?;
+        let Some(line) = start.strip_prefix(b"#!") else {
+            return Some(
+                "it exists, so the loader that it was linked for does not; build it on this machine".into(),
+            );
+        };
+        let line = String::from_utf8_lossy(line.split(|&byte| byte == b'\n').next()?);
+        Some(match line.ends_with('\r') {
+            true => {
+                "its first line names the interpreter, and has a Windows line end; run dos2unix on it".into()
+            }
+            false => format!(
+                "its first line names the interpreter `{}`, which does not exist",
+                line.split_whitespace().next()?
+            ),
+        })
+    }
+
+    fn file(&self) -> Option<PathBuf> {
         let (name, directory) = (&self.words[0], self.directory.clone().unwrap_or_default());
         let path =
             env::var_os("PATH").filter(|_| !name.as_encoded_bytes().contains(&b'/')).unwrap_or_default();
-        let file =
-            env::split_paths(&path).map(|folder| directory.join(folder).join(name)).find(|it| it.is_file());
-        let libraries = file.and_then(|file| needed_libraries(&file)).unwrap_or_default();
-        libraries.iter().any(|name| OPEN_MPI_LIBRARIES.iter().any(|it| name.starts_with(it)))
+        env::split_paths(&path).map(|folder| directory.join(folder).join(name)).find(|it| it.is_file())
     }
 
     pub fn command(&self) -> Command {
@@ -64,6 +91,17 @@ impl Program {
         command.args(&self.words[1..]).envs(self.environment.iter().cloned());
         command
     }
+}
+
+/// The variables by which wrappers and libraries learn a rank's place on its node before `MPI_Init`: Hydra's, and Open MPI's.
+pub fn place_on_node(local: usize, locals: usize) -> [(&'static str, String); 4] {
+    [
+        ("MPI_LOCALRANKID", local),
+        ("MPI_LOCALNRANKS", locals),
+        ("OMPI_COMM_WORLD_LOCAL_RANK", local),
+        ("OMPI_COMM_WORLD_LOCAL_SIZE", locals),
+    ]
+    .map(|(name, value)| (name, value.to_string()))
 }
 
 /// The libraries that an executable is linked with. `None` for a script.

@@ -33,6 +33,9 @@ use super::{Job, signals};
 /// The status of a job that has reached `--timeout`. It is Open MPI's, and the number of `ETIMEDOUT`.
 pub const TIMED_OUT: u8 = 110;
 
+/// Once this launcher's job is over: the nodes of any machine that it has finished without.
+pub static EXCUSED_NODES: std::sync::OnceLock<Vec<Node>> = std::sync::OnceLock::new();
+
 /// No wrapper reports a signal by this status or a higher one, such as that of `exit(-1)`.
 const ABOVE_ALL_SIGNALS: u8 = 128 + 65;
 
@@ -376,8 +379,17 @@ impl<'job> Supervisor<'job> {
                 status => status,
             };
         self.flush(events, inbox);
+        EXCUSED_NODES.get_or_init(|| self.excused_nodes());
         self.tree.part();
         status
+    }
+
+    fn excused_nodes(&self) -> Vec<Node> {
+        let (layout, excused) = (&self.job.site.layout, self.rank_table.ledger.excused().unwrap_or_default());
+        let excused: std::collections::BTreeSet<_> = excused.into_iter().flatten().collect();
+        (0..layout.nodes())
+            .filter(|&node| layout.ranks_on(node).all(|rank| excused.contains(&rank)))
+            .collect()
     }
 
     /// Waits for the reader for as long as it takes, unless a signal has asked for the end and it reads nothing.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use crate::support::{SHOAL, run, shell};
+use crate::support::{Outcome, SHOAL, run, shell};
 
 fn nodes(options: &str) -> String {
     let outcome = run(&mut shell(options, "echo $PMI_RANK ${SHOAL_NODE#node}"));
@@ -284,4 +284,64 @@ fn a_timeout_ends_only_a_job_that_reaches_it() {
 fn mpiexec_reads_the_settings_that_it_gives_all_ranks() {
     run(&mut mpiexec("-genv SHOAL_TIMEOUTS perhaps -n 2 SCRIPT", "true"))
         .assert_one_line(2, "SHOAL_TIMEOUTS");
+}
+
+#[test]
+fn each_rank_is_told_its_place_on_its_node() {
+    let script = "echo $PMI_RANK $MPI_LOCALRANKID/$MPI_LOCALNRANKS $OMPI_COMM_WORLD_LOCAL_RANK/$OMPI_COMM_WORLD_LOCAL_SIZE";
+    let outcome = run(&mut shell("--layout 2,1 --place cyclic", script));
+    assert_eq!(outcome.sorted_lines(), ["0 0/2 0/2", "1 0/1 0/1", "2 1/2 1/2"]);
+}
+
+/// Runs `mpiexec` in a folder with one file, called `file`.
+fn mpiexec_with(text: &str, words: &str) -> Outcome {
+    let folder = tempfile::tempdir().unwrap();
+    // A child of another thread could inherit a descriptor of this process's, and keep the file from being run.
+    let write = ["-c", "printf %s \"$0\" > file; chmod +x file", text];
+    assert!(Command::new("sh").args(write).current_dir(&folder).status().unwrap().success());
+    run(mpiexec(words, "").current_dir(&folder))
+}
+
+#[test]
+fn this_machine_may_be_named_in_any_way() {
+    let own = shoal::init::host_name();
+    let file = format!("# nodes\r\n{own}\r\n{own}.example.org slots=2\r\n\r\nLOCALHOST:1\r\n127.0.0.1");
+    for flag in ["-machinefile", "--hostfile", "-f"] {
+        let outcome = mpiexec_with(&file, &format!("{flag} file echo"));
+        assert_eq!((outcome.output.len(), &*outcome.errors), (5, ""));
+    }
+    assert_eq!(mpiexec_with(&file, "-f file -n 2 echo").output.len(), 2);
+    assert_eq!(mpiexec_with("", "-host localhost, -n 2 echo").output.len(), 2);
+    mpiexec_with("localhost\nfar-away\n", "-f file true").assert_one_line(2, "far-away is not this machine");
+    mpiexec_with("# none\n", "-f file true").assert_one_line(2, "-f file: it names no host");
+    mpiexec_with("", "-f missing true").assert_one_line(2, "-f missing: No such file");
+}
+
+#[test]
+fn programs_may_come_from_a_file() {
+    let file = "# ocean and ice\r\n-n 2 \\\r\n sh -c 'echo $PMI_RANK $A  \"$0\"' \"a  b\" # why\r\n\r\n-env A y printenv A\r\n";
+    for flag in ["-configfile", "--app"] {
+        assert_eq!(
+            mpiexec_with(file, &format!("-env A x {flag} file")).sorted_lines(),
+            ["0 x a  b", "1 x a  b", "y"]
+        );
+    }
+    mpiexec_with("-configfile file", "-configfile file").assert_one_line(2, "cannot name another");
+    mpiexec_with("echo 'a", "-configfile file").assert_one_line(2, "a quote is not closed");
+    mpiexec_with("-n 2", "-configfile file").assert_one_line(2, "names no program");
+    mpiexec_with("true", "-configfile file true").assert_one_line(2, "give no other");
+}
+
+#[test]
+fn a_script_whose_interpreter_is_missing_is_not_said_to_be_missing_itself() {
+    mpiexec_with("#!/bin/sh\r\ntrue\r\n", "-n 2 ./file").assert_one_line(127, "Windows line end");
+    mpiexec_with("#! /no/shell -e\n", "-n 2 ./file").assert_one_line(127, "interpreter `/no/shell`");
+}
+
+#[test]
+fn mpichs_variable_sets_a_timeout() {
+    let with = |value, words| run(mpiexec(words, "").env("MPIEXEC_TIMEOUT", value));
+    with("1", "-n 2 sleep 1000").assert_one_line(110, "--timeout");
+    with("soon", "-n 1 true").assert_one_line(2, "MPIEXEC_TIMEOUT");
+    assert_eq!(with("-1", "-n 1 true").status, 0);
 }

@@ -64,11 +64,10 @@ impl File {
 /// Tries again if the name was given to another file between two ranks' opens.
 fn open_one_file(consensus: &Consensus, path: &Path, mode: Mode, permissions: u32) -> Result<Opened> {
     for _ in 0..OPEN_ATTEMPTS {
-        let (disk, metadata, is_maker) = open_on_each_rank(consensus, path, mode, permissions)?;
+        let (disk, metadata, wanted_mode) = open_on_each_rank(consensus, path, mode, permissions)?;
         let own_numbers = || {
-            let unwanted = OWNER_ACCESS & !permissions;
-            if is_maker && unwanted != 0 {
-                rustix::fs::fchmod(disk.descriptor(), (metadata.mode() & !unwanted).into())?;
+            if let Some(wanted) = wanted_mode {
+                rustix::fs::fchmod(disk.descriptor(), wanted.into())?;
             }
             Ok([getrandom::u64()?, metadata.len(), metadata.ino(), !metadata.ino()])
         };
@@ -86,14 +85,15 @@ fn open_one_file(consensus: &Consensus, path: &Path, mode: Mode, permissions: u3
     );
 }
 
-/// Rank 0 goes first, and alone creates the file. Also returns whether this rank has done that.
+/// Rank 0 goes first, and alone creates the file. If it has lent the owner rights that the hint or the umask
+/// takes away, it also returns the mode that the file is to have.
 fn open_on_each_rank(
     consensus: &Consensus,
     path: &Path,
     mode: Mode,
     permissions: u32,
-) -> Result<(Disk, Metadata, bool)> {
-    let (comm, mut is_maker) = (consensus.comm, false);
+) -> Result<(Disk, Metadata, Option<u32>)> {
+    let (comm, mut wanted_mode) = (consensus.comm, None);
     let was_removed = if mode.write { by_mpi::take_over(path) } else { Ok(false) };
     let open = |create| {
         let was_removed = *was_removed.as_ref().map_err(|cause| Error::of_system(cause, "open", path))?;
@@ -109,8 +109,17 @@ fn open_on_each_rank(
             deleting::cancel_late_deletions(comm, path)?;
             shoal_program::files::note_written(path);
         }
-        is_maker = mode.create && !path.exists();
+        let is_maker = mode.create && !path.exists();
         let disk = open(mode.create)?;
+        if is_maker {
+            let given = disk.metadata()?.mode();
+            let wanted = given & (permissions | !OWNER_ACCESS);
+            wanted_mode = (wanted & OWNER_ACCESS != OWNER_ACCESS).then_some(wanted);
+            if given & OWNER_ACCESS != OWNER_ACCESS {
+                rustix::fs::fchmod(disk.descriptor(), (given | OWNER_ACCESS).into())
+                    .map_err(|cause| Error::of_system(&cause.into(), "open", path))?;
+            }
+        }
         if mode.write {
             disk.fence(comm).await_other_jobs()?;
         }
@@ -123,6 +132,6 @@ fn open_on_each_rank(
         if mode.write {
             disk.fence(comm).admit(earlier_evictions as usize)?;
         }
-        disk.metadata().map(|metadata| (disk, metadata, is_maker))
+        disk.metadata().map(|metadata| (disk, metadata, wanted_mode))
     }))
 }

@@ -192,8 +192,10 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
         };
         // Old programs pass data of any type through a dummy such as `real buf(*)`, or count a wide number as two.
         let is_untyped = held < named && section::has_assumed_size(buffer);
-        if !is_untyped && !fills(section::array_bytes(buffer), count, datatype) && starts_in(buffer, datatype)
-        {
+        // If a flag may have widened the reals unseen, twice the section may be meant.
+        let is_filled =
+            fills(section::array_bytes(buffer), count, datatype) && !(may_be_wide && held > named);
+        if !is_untyped && !is_filled && starts_in(buffer, datatype) {
             refuse(&format!(
                 "a buffer has numbers of {held} bytes, but its datatype has numbers of {named}, as -fdefault-real-8 or \
                  -fdefault-integer-8 may cause; name a datatype of the buffer's size, such as MPI_REAL8 or MPI_INTEGER8"

@@ -97,6 +97,12 @@ impl Channel {
         Self { sending, receiving }
     }
 
+    /// For a connection that is to outlast any outage or pause.
+    pub fn without_timeouts(self) -> io::Result<Self> {
+        self.stream().set_read_timeout(None)?;
+        set_link_timeout(self.stream(), Duration::MAX).map(|()| self)
+    }
+
     pub fn stream(&self) -> &TcpStream {
         &self.sending.stream
     }

@@ -5,7 +5,7 @@
 //! neighbours, and nothing crosses the network once for each rank. Every connection is a [channel] that only
 //! holders of the secret can open or read.
 
-mod channel;
+pub(super) mod channel;
 mod extinction;
 mod job_name;
 mod listener;

@@ -85,7 +85,12 @@ impl ChildRank {
         } else {
             Stdio::null()
         };
+        let neighbours = || assignment.ranks.iter().filter(|it| it.1 == node);
         command
+            .envs(crate::launch::place_on_node(
+                neighbours().filter(|it| it.0 < rank).count(),
+                neighbours().count(),
+            ))
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", assignment.size.to_string())

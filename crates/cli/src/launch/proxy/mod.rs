@@ -632,8 +632,11 @@ pub fn explain(program: &Program, error: &io::Error) -> String {
     if let Err(error) = program.check_directory() {
         return format!("{error:#}, on {}", shoal::init::host_name());
     }
+    let interpreter = program.missing_interpreter();
     let advice = match error.kind() {
-        io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
+        io::ErrorKind::NotFound => {
+            interpreter.as_deref().unwrap_or("check its name, and write ./NAME for a program in this folder")
+        }
         io::ErrorKind::PermissionDenied => "check that it is an executable file",
         _ => "check the program, and the machine's limits on processes, files and memory",
     };

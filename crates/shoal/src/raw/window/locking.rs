@@ -56,7 +56,7 @@ impl Window {
 
     pub(super) fn lock_on_node(&self, locks: Range<usize>, access: Access) -> Result<()> {
         let (mut bid, mut crowd, mut waiting) = (self.locks.bid(locks, access), None, None);
-        let mut watch = None::<Watch>;
+        let (mut watch, mut others) = (None::<Watch>, Vec::<Watch>::new());
         loop {
             self.comm.runtime.with(|engine| engine.check_window(self.comm.comm, "locking a window"))?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
@@ -68,6 +68,10 @@ impl Window {
             if let Some(neighbour) = self.neighbours.get(obstacle.target) {
                 waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(neighbour.rank, refusal)?;
             }
+            // A bid for several locks also waits for whoever holds the later ones.
+            let mut writers = bid.later_writers(obstacle);
+            others.retain(|other| other.rank.is_some_and(|rank| writers.remove(&rank)));
+            others.extend(writers.into_iter().map(|rank| Watch::new(&self.comm, Some(rank))));
             watch.take_if(|watch| watch.rank != Some(obstacle.rank));
             let next_try = Instant::now() + RETRY_PERIOD;
             watch

@@ -12,6 +12,7 @@
 //! ```
 //! Some shut spell is long enough for all holders to finish. The open ones let in a rank that a holder is itself waiting for.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -200,6 +201,13 @@ impl Bid<'_> {
             has_several_readers: self.locks.has_several_readers(target).into(),
             ticket: self.ticket.0,
         }
+    }
+
+    /// The other ranks that hold a lock after the obstacle's exclusively.
+    pub fn later_writers(&self, obstacle: Obstacle) -> BTreeSet<Rank> {
+        let writers = (obstacle.target + 1..self.targets.end)
+            .filter_map(|it| named(self.locks.writer(it).load(SeqCst)));
+        writers.filter(|&rank| rank != self.locks.me).collect()
     }
 
     /// Also shows this rank's ticket wherever there is no older one.
