@@ -619,6 +619,11 @@ fn an_array_that_an_intrinsics_result_has_allocated_is_passed_whole() {
 }
 
 #[test]
+fn such_an_array_leaves_its_file_able_to_pass_a_part_of_each_element() {
+    passes("beside-allocatable", "-flto", "beside_allocatable.f90");
+}
+
+#[test]
 fn so_it_is_through_a_dummy_of_assumed_type() {
     built_by_shell("check.f90 untyped.f90", MPIFORT, "-O2")("").assert_passed();
 }

@@ -41,6 +41,20 @@ pub unsafe fn is_well_formed(descriptor: Ref) -> bool {
         && is_sized_as_typed
 }
 
+/// Called by a stub, for a buffer that is contiguous. If `x = pack(...)` has allocated it, gfortran has made its strides of any number.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mpi_shoal_mend_strides(head: *mut Head) {
+    // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank, and was made for this call.
+    unsafe {
+        let (dimensions, mut stride_bytes) =
+            ((&raw mut (*head).dimensions).cast::<[isize; 3]>(), (*head).element_bytes as isize);
+        for index in 0..(*head).rank as usize {
+            let [_, extent, stride] = &mut *dimensions.add(index);
+            (*stride, stride_bytes) = (stride_bytes, stride_bytes.wrapping_mul(*extent));
+        }
+    }
+}
+
 #[repr(C)]
 pub struct Converted(Descriptor, [Dimension; MOST_DIMENSIONS]);
 

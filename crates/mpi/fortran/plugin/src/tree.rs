@@ -6,7 +6,7 @@ use crate::buffer::{Buffer, Origin};
 use crate::operands::{EXTENDED, Operands, QUADRUPLE, UNDECLARED};
 use crate::procedure::Procedure;
 use crate::scope::{Scope, Scopes};
-use crate::syntax;
+use crate::{stub, syntax};
 
 pub struct Call {
     pub procedure: &'static Procedure,
@@ -23,6 +23,8 @@ pub struct Call {
     pub is_under_unset_name: bool,
     /// What its operands may be without showing it.
     pub operands: Operands,
+    /// The places of the arguments whose C descriptors [a stub](crate::stub) gives the strides of a contiguous array.
+    pub mended: Vec<usize>,
 }
 
 impl Call {
@@ -83,6 +85,8 @@ pub fn read(tree: &str, unset_arrays: HashSet<&str>) -> (Vec<Call>, HashSet<&'st
     for call in &mut reader.calls {
         call.may_point_to_parts = reader.may_point_to_parts;
     }
+    let mended: Vec<_> = reader.calls.iter().map(|call| stub::mendable(call, &reader.calls)).collect();
+    reader.calls.iter_mut().zip(mended).for_each(|(call, mended)| call.mended = mended);
     (reader.calls, reader.seen)
 }
 
@@ -192,6 +196,7 @@ impl Reader<'_> {
             buffers: procedure.buffers.iter().map(buffer).collect(),
             may_point_to_parts: false,
             operands: 0,
+            mended: Vec::new(),
             is_under_unset_name: names.any(|name| self.unset_arrays.contains(&**name)),
         });
     }

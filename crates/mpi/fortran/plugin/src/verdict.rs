@@ -20,6 +20,9 @@ impl Call {
         self.buffers.iter().zip(self.procedure.buffers).filter_map(move |(buffer, &(at, is_written))| {
             let (caller, name, place) = (&self.caller, self.procedure.name, at + 1);
             let (what, remedy) = match buffer {
+                Ok(buffer) if self.mended.contains(&at) => {
+                    self.fault(&Buffer { is_allocatable: false, is_whole_allocatable: false, ..*buffer }, is_written, version)?
+                }
                 Ok(buffer) => self.fault(buffer, is_written, version)?,
                 Err(text) => (&*format!("which Shoal cannot make out in the parse tree: {text}"), COPY_IT),
             };
