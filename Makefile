@@ -2,6 +2,7 @@
 # make draft                the same, for work on Shoal: optimised, and quick to build again. Take no timings from it
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make wheel, make deb      the same tree as a Python wheel or a Debian package, in build/packages
+# make conda                the same as a conda package, if rattler-build is installed
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
@@ -87,7 +88,7 @@ define install_extras
 	@cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$(1)/share/doc/shoal"
 endef
 
-.PHONY: all draft release fortran install wheel deb demo demo-faults forecast pages check test long-tests lint clean
+.PHONY: all draft release fortran install wheel deb conda demo demo-faults forecast pages check test long-tests lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -171,6 +172,9 @@ deb: build/sysroot/wrapper/cc
 		$(VERSION) "$(MAINTAINER)" "$$(date -R)" > $(DEB)/debian/changelog
 	cd $(DEB) && DEB_BUILD_OPTIONS=noautodbgsym dpkg-buildpackage --build=binary --no-sign
 	mkdir -p build/packages && rm -f build/packages/*.deb && mv build/deb/*.deb build/packages
+
+conda:
+	SHOAL_VERSION=$(VERSION) rattler-build build --recipe packaging/conda --channel conda-forge --output-dir build/packages/conda
 
 build/tidal: $(wildcard examples/tidal/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

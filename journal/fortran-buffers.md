@@ -115,6 +115,13 @@ and that optimised persistent sends without an interface can send wrong data unl
 
 The cost is one more pass of gfortran's front end for each file, and at least two for one with MPI buffers.
 
+### A whole allocatable array
+
+One such buffer used to cost its whole file the C descriptors, so that `floats%depth` in another call ended the job. Only its strides are in doubt: after `x = pack(...)` gfortran never sets their unit.
+A choice of descriptor for each call would need a module for each mixture, and the optimiser merges calls, so the assembly cannot tell them apart either. But such an array is contiguous.
+So where no call of that procedure in the file has gaps in that argument, its stub sets the strides, and the file keeps its C descriptors. A file that broadcasts both an allocatable array and a section still loses them:
+a stray unit looks just like the strides of `cells%depth`.
+
 ### The matrix
 
 Four cells of each form, 1,816 in all.

@@ -91,6 +91,7 @@
 - [exit-status](exit-status.md): ranks tell the launcher whom the job finished without, or that it failed.
 - [identities](identities.md): a job is known by a required name, and a job with spares runs one program.
 - [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
+- [batch-systems](batch-systems.md): PBS and LSF start an agent on each node, and are trusted with nothing else.
 
 ## The interface
 - [interface](interface.md): the C ABI is generated from one table.

@@ -27,7 +27,8 @@ class Prebuilt(unittest.TestCase):
         wheels = f"'{ROOT}'/build/packages/*-manylinux_*.whl mpi4py==4.1.2 numpy"
         self.shell(f"python3 -m venv python; python/bin/pip install --only-binary :all: {wheels}")
         run = ". python/bin/activate; shoal run --layout"
-        self.assertIn(" 0 failed", self.shell(f"{run} 2,1 -- python '{ROOT}/tests/mpi4py/run.py' '{ROOT}'/build/python/mpi4py-*/"))
+        tests = f"python '{ROOT}/tests/mpi4py/run.py' '{ROOT}'/build/python/mpi4py-*/"
+        self.assertIn(" 0 failed", self.shell(f"{run} 2,1 -- {tests}"))
         ring = f"{run} 3x2 --spares 2 {{}} -- python python/share/doc/shoal/examples/python/ring.py"
         self.assertEqual(self.shell(ring.format("--fault kill:node=1@1s")), self.shell(ring.format("")))
 
