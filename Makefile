@@ -78,7 +78,7 @@ define install_tree
 	@for name in libmpi.so libmpi_abi.so libmpi_abi.so.1 libmpi_fortran.so $(FORTRAN_LIBRARY); do ln -sf ../$$name "$(1)/lib/shoal/$$name"; done
 	@mkdir -p "$(1)/lib/python" "$(1)/lib/mpich"
 	@for file in $(MPICH_FILES); do $(call put,$$file,"$(1)/lib/mpich/$$(basename $$file)"); done
-	@$(call put,crates/mpi/python/shoal_checkpoint.py,"$(1)/lib/python/shoal_checkpoint.py")
+	@for name in shoal_checkpoint.py shoal_sums.py; do $(call put,crates/mpi/python/$$name,"$(1)/lib/python/$$name"); done
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 

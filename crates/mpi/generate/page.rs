@@ -52,7 +52,10 @@ pub fn page(table: &Table) -> String {
         parts.extend((!family.is_empty()).then(|| format!("### {title}\n\n{}", names(&family))));
     }
     parts.push(format!("## Implemented\n\n{}", names(&present)));
-    parts.push(format!("### Beyond the standard: [recovery](recovery.md)\n\n{}", names(&extensions)));
+    parts.push(format!(
+        "### Beyond the standard: [recovery](recovery.md) and [exact sums](rules.md#reductions)\n\n{}",
+        names(&extensions)
+    ));
     parts.join("\n\n") + "\n"
 }
 

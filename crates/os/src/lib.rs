@@ -55,7 +55,7 @@ pub use loan::{Bytes, Loan};
 pub use mapped_file::MappedFile;
 pub use mapping::drop_with_pages;
 pub use racy::RaceFreedom;
-pub use reduction::{Element, Operation, Operator};
+pub use reduction::{Element, ExactSum, Operation, Operator};
 pub use region::Region;
 pub use scatter::{Rule, Runs, Shape, ShapeBuilder, Update};
 pub use scope::{Scope, scope};

@@ -1,6 +1,7 @@
 //! Collectives. Each is described once, as an action, and its [`Mode`] says how to carry that out.
 
 pub(crate) mod block;
+pub(crate) mod exact;
 pub(crate) mod inter;
 pub(crate) mod neighbour;
 pub(crate) mod partial;

@@ -1,6 +1,7 @@
 //! MPI's predefined reductions, with results that are the same bits on every processor.
 
 mod catalogue;
+mod exact;
 mod kernel;
 #[cfg(target_arch = "x86_64")]
 mod long_double;
@@ -13,6 +14,7 @@ mod staged;
 mod tests;
 
 pub use catalogue::{Element, Operation};
+pub use exact::ExactSum;
 use kernel::Kernels;
 
 use crate::{Region, racy};

@@ -89,8 +89,10 @@ pub struct Settings {
 
 /// A variable in which Slurm describes this node. Hydra and `mpirun` hand on those of the batch script, or of their own host.
 pub(super) fn slurm_node_variable(name: &str) -> Option<String> {
+    let is_set = |name| std::env::var_os(name).is_some();
+    // Shoal's own launcher sets Hydra's variable too, beside Open MPI's for the same.
     let is_inherited =
-        ["MPI_LOCALRANKID", "OMPI_COMM_WORLD_RANK"].iter().any(|it| std::env::var_os(it).is_some());
+        is_set("OMPI_COMM_WORLD_RANK") || is_set("MPI_LOCALRANKID") && !is_set("OMPI_COMM_WORLD_LOCAL_RANK");
     std::env::var(name).ok().filter(|_| !is_inherited || has_slurm_ancestor())
 }
 
