@@ -103,7 +103,18 @@ impl Caller {
 
     /// Does something that never waits.
     pub fn with<T>(&self, act: impl FnOnce(&mut Engine<Port>) -> T) -> T {
-        act(&mut self.0.engine.borrow_mut())
+        let engine = &mut self.0.engine.borrow_mut();
+        engine.fabric().send_held();
+        act(engine)
+    }
+
+    /// Starts a nonblocking send or receive, whose frames may be held.
+    fn start_message(&self, start: impl FnOnce(&mut Engine<Port>) -> Request) -> Request {
+        let engine = &mut self.0.engine.borrow_mut();
+        engine.fabric().may_hold = true;
+        let request = start(engine);
+        engine.fabric().may_hold = false;
+        request
     }
 
     /// Drives the engine until `ready` has an answer.
@@ -116,7 +127,8 @@ impl Caller {
     /// Stays out of the library for a while, leaving the engine to the service thread.
     pub async fn compute(&self, time: Duration) {
         self.0.away_until.set(self.now() + time);
-        self.wait(|_| self.away_until().is_none().then_some(())).await;
+        poll_fn(|_| if self.away_until().is_some() { Poll::Pending } else { Poll::Ready(()) }).await;
+        self.0.has_acted.set(true);
     }
 
     /// Starts a request that has no buffers, and waits for it.
@@ -231,14 +243,22 @@ impl Caller {
     pub fn send(&self, comm: CommId, to: Rank, tag: Tag, data: Vec<u8>, mode: SendMode) -> Pending {
         let buffer = Buffer { bytes: data.len(), memory: Memory::from(data) };
         let (input, output) = (buffer.memory.clone(), Memory::undefined(0));
-        Pending { request: self.with(|engine| engine.send(comm, to, tag, buffer, mode)), input, output }
+        Pending {
+            request: self.start_message(|engine| engine.send(comm, to, tag, buffer, mode)),
+            input,
+            output,
+        }
     }
 
     /// Starts a receive of at most `bytes`.
     pub fn receive(&self, comm: CommId, from: Option<Rank>, tag: Option<Tag>, bytes: usize) -> Pending {
         let buffer = Buffer { bytes, memory: Memory::undefined(bytes) };
         let (input, output) = (Memory::undefined(0), buffer.memory.clone());
-        Pending { request: self.with(|engine| engine.receive(comm, from, tag, buffer)), input, output }
+        Pending {
+            request: self.start_message(|engine| engine.receive(comm, from, tag, buffer)),
+            input,
+            output,
+        }
     }
 
     /// Waits for a message as a matched probe does, and starts to receive it.

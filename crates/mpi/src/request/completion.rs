@@ -102,6 +102,9 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
     for request in requests.iter().filter(|request| request.get() == request::DONE) {
         request.set(REQUEST_NULL);
     }
+    if watched.is_empty() {
+        job.complete_short_sends();
+    }
     let (mut samples, mut limit) = (raw::Samples::default(), None);
     loop {
         // A handle that is listed twice is bad by its second turn.

@@ -15,9 +15,17 @@ pub struct EngineGuard<'a> {
 }
 
 impl Runtime {
-    /// Takes the lock.
+    /// Takes the lock. The sends that were held leave now, so that no call sees one complete before it has left.
     #[inline(always)]
     pub fn lock_engine(&self) -> EngineGuard<'_> {
+        let mut locked = self.lock_for_message();
+        locked.fabric().send_held();
+        locked
+    }
+
+    /// Takes the lock only to start a nonblocking send or receive. Earlier sends may still be held.
+    #[inline(always)]
+    pub fn lock_for_message(&self) -> EngineGuard<'_> {
         let mut state = self.lock.enter();
         state.end_standstill();
         EngineGuard { runtime: self, state }
@@ -25,6 +33,15 @@ impl Runtime {
 }
 
 impl EngineGuard<'_> {
+    /// Lets the frames of the nonblocking send that `start` begins be held, so that they leave with those of the next.
+    #[inline(always)]
+    pub fn holding<T>(&mut self, start: impl FnOnce(&mut RealEngine) -> T) -> T {
+        self.fabric().allow_holding(true);
+        let started = start(self);
+        self.fabric().allow_holding(false);
+        started
+    }
+
     /// Ends without making progress.
     #[inline(always)]
     pub fn end(mut self) {

@@ -40,6 +40,9 @@ pub struct RealFabric {
     flood: Flood,
     /// The source that has this pass to itself, if any has.
     turn: Option<Source>,
+    /// Whether a nonblocking send is being started, and whether the network may be holding the frames of such.
+    may_hold: bool,
+    has_held: bool,
 }
 
 /// What a thread can sleep on without holding the fabric.
@@ -81,7 +84,24 @@ impl RealFabric {
             local_passes: 0,
             flood: Flood::default(),
             turn: None,
+            may_hold: false,
+            has_held: false,
         })
+    }
+
+    /// Says whether frames for other nodes may be [held](Network::send_soon).
+    #[inline(always)]
+    pub(super) fn allow_holding(&mut self, is_allowed: bool) {
+        self.may_hold = is_allowed;
+    }
+
+    /// Sends the frames that are held.
+    #[inline(always)]
+    pub(super) fn send_held(&mut self) {
+        if self.has_held {
+            self.has_held = false;
+            self.network.send_held();
+        }
     }
 
     /// What writes this process's slot.
@@ -479,7 +499,12 @@ impl Transport<Region> for RealFabric {
             Some(local) => self.node.send(local, lane, header, payload),
             None => {
                 self.recorder.count_sent(header.length());
-                self.network.send(to, lane, header, payload);
+                if self.may_hold {
+                    self.has_held = true;
+                    self.network.send_soon(to, lane, header, payload);
+                } else {
+                    self.network.send(to, lane, header, payload);
+                }
             }
         }
     }

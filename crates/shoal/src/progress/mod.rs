@@ -177,6 +177,7 @@ impl Runtime {
     pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
         state.end_standstill();
+        state.engine.fabric().send_held();
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
         let should_yield = state.pass(None);

@@ -90,6 +90,9 @@ pub trait Act: Into<Action> {
     /// What the recorder says of it, if it is the next thing to start.
     fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind;
 
+    /// Whether it is a send or a receive. Frames may be held while only such are started.
+    fn is_message(&self) -> bool;
+
     /// Hands it to the engine.
     fn start(self, engine: &mut RealEngine, comm: CommId, guarding: Guarding) -> Request;
 
@@ -113,6 +116,12 @@ pub trait Act: Into<Action> {
 }
 
 impl Act for Action {
+    #[inline(always)]
+    fn is_message(&self) -> bool {
+        // At the rim of a grid, some of a halo's messages are for nobody.
+        matches!(self, Self::Send { .. } | Self::Receive { .. } | Self::Nothing)
+    }
+
     #[inline(always)]
     fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind {
         let number = || engine.collectives_called(comm) + 1;

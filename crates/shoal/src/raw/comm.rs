@@ -103,12 +103,15 @@ impl Comm {
         locked.finish(visit, |engine| request.insist(engine))
     }
 
-    /// Makes a standard send if its message can leave at once, and returns whether it did.
+    /// Makes a nonblocking standard send if its message can leave at once, and returns whether it did.
     #[inline(always)]
     pub fn try_send(&self, send: &super::Sending) -> bool {
-        let mut locked = self.runtime.lock_engine();
-        let has_left =
-            locked.try_send(self.comm, send.to, send.tag, &super::action::whole(send.data.clone()));
+        let mut locked = self.runtime.lock_for_message();
+        let data = super::action::whole(send.data.clone());
+        let has_left = locked.holding(
+            #[inline(always)]
+            |engine| engine.try_send(self.comm, send.to, send.tag, &data),
+        );
         if has_left {
             locked.note(self.comm, send.call_kind(&locked, self.comm));
         }
@@ -119,9 +122,21 @@ impl Comm {
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
     pub fn start(&self, action: impl Act) -> Request {
-        let mut locked = self.runtime.lock_engine();
+        let is_message = action.is_message();
+        let mut locked =
+            if is_message { self.runtime.lock_for_message() } else { self.runtime.lock_engine() };
         locked.note(self.comm, action.call_kind(&locked, self.comm));
-        let (request, deferred) = action.start_guarded(&mut locked, self.comm);
+        let (request, deferred) = if is_message {
+            (
+                locked.holding(
+                    #[inline(always)]
+                    |engine| action.start(engine, self.comm, Guarding::On),
+                ),
+                None,
+            )
+        } else {
+            action.start_guarded(&mut locked, self.comm)
+        };
         locked.end();
         if let Some(deferred) = deferred {
             while self.runtime.poll(|engine| engine.make_guards(&deferred)) {}

@@ -187,6 +187,11 @@ impl Job {
         })
     }
 
+    /// Completes the sends that were [done as they started](Request::DONE), whose frames may still be held. Any wait or test does so too.
+    pub fn complete_short_sends(&self) {
+        self.runtime.lock_engine().end();
+    }
+
     /// Waits until one of the requests completes, and takes its result. There must be at least one.
     #[inline]
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {

@@ -35,6 +35,11 @@ pub struct Receiving {
 
 impl Act for Sending {
     #[inline(always)]
+    fn is_message(&self) -> bool {
+        true
+    }
+
+    #[inline(always)]
     fn call_kind(&self, _: &RealEngine, _: CommId) -> CallKind {
         CallKind::Send { to: self.to, tag: self.tag, bytes: self.data.len() }
     }
@@ -55,6 +60,11 @@ impl Act for Sending {
 }
 
 impl Act for Receiving {
+    #[inline(always)]
+    fn is_message(&self) -> bool {
+        true
+    }
+
     #[inline(always)]
     fn call_kind(&self, _: &RealEngine, _: CommId) -> CallKind {
         CallKind::Receive { from: self.from, tag: self.tag }

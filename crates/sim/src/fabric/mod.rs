@@ -84,6 +84,8 @@ pub struct Port {
     gathered: VecDeque<Event<Memory>>,
     /// Whether the rest of those are left for the next pass.
     is_cut_short: bool,
+    /// Whether a nonblocking send is being started, whose frames may be held.
+    pub(crate) may_hold: bool,
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
     /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
@@ -105,6 +107,7 @@ impl Port {
             me,
             habits,
             is_cut_short: false,
+            may_hold: false,
             channels: channels::open(me, &world),
             world,
             gathered: VecDeque::new(),
@@ -125,6 +128,11 @@ impl Port {
     /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
     pub(crate) fn holds_payload_in(&self, memory: &Memory) -> bool {
         self.unreleased.values().any(|(held, ..)| held.is(memory))
+    }
+
+    /// Sends the frames that are held, as any call does that starts no send or receive.
+    pub(crate) fn send_held(&mut self) {
+        self.channels.send_held();
     }
 
     /// Whether there is work that no socket or alarm will announce.
@@ -485,11 +493,9 @@ impl Transport<Memory> for Port {
 
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         if let Some(region) = &self.stage(to, lane, header, payload) {
-            self.channels.send(
-                channel::Route { peer: to, lane },
-                header,
-                Span { region, offset: 0, bytes: region.len() },
-            );
+            let send = if self.may_hold { Channels::send_soon } else { Channels::send };
+            let route = channel::Route { peer: to, lane };
+            send(&mut self.channels, route, header, Span { region, offset: 0, bytes: region.len() });
         }
     }
 

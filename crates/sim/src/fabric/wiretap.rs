@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_transport::channel::record::{BARE, PREFIX_BYTES, Prefix};
-use shoal_transport::link::HELLO_BYTES;
+use shoal_transport::link::{DATAGRAM_BYTES, HELLO_BYTES};
 use shoal_wire::{CommId, Header, Process};
 
 use super::network::Route;
@@ -49,6 +49,8 @@ pub struct Transit {
     arrived: u32,
     /// The numbers of later ones that have come as datagrams.
     early: BTreeSet<u32>,
+    /// The sizes of the latest records, as many as a datagram can hold.
+    latest_bytes: VecDeque<usize>,
     /// Since when they have waited for the network, by the sender's running time.
     since: Duration,
 }
@@ -86,6 +88,8 @@ impl World {
             transit.since = now;
         }
         transit.sent += 1;
+        transit.latest_bytes.truncate(DATAGRAM_BYTES / PREFIX_BYTES);
+        transit.latest_bytes.push_front(PREFIX_BYTES + header.length());
         if header.comm() != CommId::STALL_QUERIES {
             transit.needed = transit.sent;
         }
@@ -117,22 +121,25 @@ impl World {
         }
     }
 
-    /// The number of the frame that a channel was given last.
-    pub fn latest_frame(&self, route: Route) -> u32 {
-        self.transits[&route].sent - 1
+    /// The numbers of the frames in a datagram of this size, which are those that its channel was given last.
+    pub fn latest_frames(&self, route: Route, mut datagram_bytes: usize) -> Range<u32> {
+        let Transit { sent, latest_bytes, .. } = &self.transits[&route];
+        let fits =
+            |&&bytes: &&usize| datagram_bytes.checked_sub(bytes).map(|left| datagram_bytes = left).is_some();
+        sent - latest_bytes.iter().take_while(fits).count() as u32..*sent
     }
 
-    /// Like [`tap`](Self::tap), for the datagram that holds frame `number`.
-    pub fn tap_datagram(&mut self, route: Route, number: u32, data: &mut [u8]) {
+    /// Like [`tap`](Self::tap), for the datagram that holds the frames with these numbers.
+    pub fn tap_datagram(&mut self, route: Route, numbers: Range<u32>, data: &mut [u8]) {
         let to_node = self.hosts[route.to].node;
         if damages_next(&mut self.hosts[route.from].damage, to_node) {
             data[data.len() - 1] ^= 1 << self.rng.u8(..8);
         } else if self.hardware.weather.is_some() {
             let transit = self.transits.entry(route).or_default();
-            if number == transit.arrived {
-                self.note_progress(route, number + 1);
+            if numbers.contains(&transit.arrived) {
+                self.note_progress(route, numbers.end);
             } else {
-                transit.early.insert(number);
+                transit.early.extend(numbers);
             }
         }
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
+use zerocopy::FromBytes;
 
 use super::PostedReceive;
 use super::limits::{KEPT_BUFFERS, LARGE_FRAME_BYTES, READ_AHEAD_BYTES};
@@ -99,16 +100,20 @@ impl Pool {
         (self.buffers[index].0.clone(), index)
     }
 
-    /// Makes a record of a datagram's contents, unless the payload fails its checksum.
+    /// Delivers a datagram's records, up to the first that is cut short or fails its checksum.
     #[inline]
-    pub(super) fn record_of(&mut self, prefix: Prefix, payload: &[u8]) -> Option<Record> {
-        if !payload.is_empty() && shoal_wire::checksum(payload) != prefix.header.payload_checksum {
-            return None;
-        }
+    pub(super) fn split_datagram(&mut self, records: &[u8], mut deliver: impl FnMut(Record)) {
         let (buffer, index) = self.take();
-        buffer.write(0, payload);
-        self.note_filled(index, payload.len());
-        Some(Record { prefix, buffer, offset: 0 })
+        buffer.write(0, records);
+        self.note_filled(index, records.len());
+        let mut rest = records;
+        while let Ok((prefix, after)) = Prefix::read_from_prefix(rest)
+            && let Some((payload, next)) = after.split_at_checked(prefix.header.length())
+            && (payload.is_empty() || shoal_wire::checksum(payload) == prefix.header.payload_checksum)
+        {
+            deliver(Record { prefix, buffer: buffer.clone(), offset: records.len() - after.len() });
+            rest = next;
+        }
     }
 
     fn note_filled(&mut self, index: usize, end: usize) {

@@ -26,13 +26,12 @@ use shoal_wire::{CommId, Header, Process};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;
-use super::flood::Writing;
 use super::limits::{
     BURST_CHANNELS, ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES,
     FORWARDED_BYTES, GATEWAY_TIMEOUT, GATEWAYS, LISTED_ACKS, PROMISING_VISITS, REGULAR_VISITS,
 };
 use super::record::{BARE, OVERFLOWING, PREFIX_BYTES, Prefix, is_before};
-use super::state::{Channel, Wait};
+use super::state::{Channel, Wait, Writing};
 use super::{Arrival, Channels, Context, Route};
 use crate::link::{Clock, Link, Span};
 
@@ -251,7 +250,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.seal_acks();
         }
         while let Some(route) = self.forwarding.unwritten.pop() {
-            self.write_out(route);
+            self.update(route, |channel, cx| {
+                channel.flush(cx);
+                channel.watch(cx);
+            });
         }
     }
 

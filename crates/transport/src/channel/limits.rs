@@ -240,10 +240,13 @@ pub const COUNTED_ABSENCE: Duration = ms(10);
 /// A frame goes as a datagram only within so many loss timeouts of the frame before.
 pub const RECENT_TIMEOUTS: u64 = 4;
 
-/// A message goes as a datagram only while its channel has fewer unacknowledged frames than this.
-pub const DIALOGUE_FRAMES: u32 = 8;
+/// Messages go as a datagram only while their channel's unacknowledged frames would fill fewer than so many like it.
+pub const DIALOGUE_DATAGRAMS: u32 = 8;
 
-/// A sender asks for an acknowledgement once so many of its datagrams have none. Their copies then fit one packet.
+/// The most that the records of messages may come to in one datagram. Beyond it, the cipher costs what the datagram saves.
+pub const DIALOGUE_BYTES: usize = 6 << 10;
+
+/// A sender asks for an acknowledgement once so many of its datagrams have none. A step's copies then fit one packet.
 pub const DATAGRAMS_PER_ACK: u32 = 16;
 
 /// How many datagrams of one channel may wait for an earlier frame.
@@ -296,18 +299,21 @@ pub const KEPT_BUFFERS: usize = 32;
 /// How much is read before the size of a frame is known.
 pub const READ_AHEAD_BYTES: usize = 64 << 10;
 
-/// After so many short messages in a row to one peer, further ones are coalesced. See journal/floods.md.
-pub const BURST_FRAMES: usize = 32;
-/// The same on a channel whose last burst was a flood: over twice as long as that.
-pub const FLOOD_BURST_FRAMES: usize = 2;
-/// The longest pause between two messages of a burst. A write costs about as much.
-pub const BURST_GAP: Duration = Duration::from_micros(5);
-/// The same once they are being coalesced, so that an interrupt does not end the burst.
-pub const COALESCED_GAP: Duration = Duration::from_micros(20);
-/// The largest message that is coalesced.
-pub const COALESCED_FRAME_BYTES: usize = 2 << 10;
-/// Coalesced messages leave once their records come to this much.
-pub const COALESCED_BYTES: usize = 16 << 10;
+/// The alarm for [held](super::batch) frames rings at most this long after the last send. With the time that a thread
+/// takes to wake, they are to leave within 50 us.
+pub const HOLD_TIME: Duration = Duration::from_micros(35);
+/// The longest pause between two sends of a burst. A write costs about as much.
+pub const BURST_GAP: Duration = Duration::from_micros(15);
+/// No frame is held for longer than this, however many sends follow it.
+pub const LONGEST_HOLD: Duration = Duration::from_micros(200);
+/// The largest frame that is held. For a larger one the copy takes longer than the rest of the write.
+pub const HELD_FRAME_BYTES: usize = 32 << 10;
+/// A batch leaves once it has so many frames, or its records come to this much.
+pub const BATCH_FRAMES: u32 = 128;
+/// See [`BATCH_FRAMES`].
+pub const BATCH_BYTES: usize = 128 << 10;
+/// All batches leave once there are so many. A cell of a grid in three dimensions has 26 neighbours.
+pub const OPEN_BATCHES: usize = 32;
 
 /// The most that a channel keeps while its frames are forwarded. More is worth a connection of its own.
 pub const FORWARDED_BYTES: usize = 16 << 10;

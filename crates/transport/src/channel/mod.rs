@@ -9,15 +9,16 @@
 //! All I/O goes through a [`Link`] and all time through a [`Clock`], so the tests run it in a seeded world.
 
 mod accept;
+mod batch;
 mod connect_limit;
 mod connection;
 mod datagram;
 pub mod deframer;
 mod detours;
-mod flood;
 mod forwarding;
 pub mod handshake;
 mod in_place;
+mod intake;
 pub mod limits;
 mod link_tests;
 mod loss_timer;
@@ -49,15 +50,16 @@ use shoal_plan::Lane;
 use shoal_wire::{At, CommId, Event, Header, PeerMap, Process, Sources, Transfer};
 
 use self::accept::PendingAccept;
+use self::batch::Batches;
 use self::connect_limit::ConnectLimit;
 use self::datagram::Cipher;
 pub(crate) use self::datagram::job_tag;
 use self::deframer::{Pool, Record};
 use self::detours::Detours;
-use self::flood::{Burst, Intake, Writing};
 use self::forwarding::Forwarding;
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
+use self::intake::Intake;
 use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
 use self::link_tests::{LinkTests, SharedTests};
 use self::loss_timer::LossClock;
@@ -68,7 +70,7 @@ use self::path::SharedAdvice;
 pub use self::reach::Reach;
 use self::relay::Tunnels;
 use self::replay_window::ReplayWindow;
-use self::state::{Channel, Summary};
+use self::state::{Channel, Summary, Writing};
 use self::table::ConnectionCounts;
 use self::timers::Pauses;
 use self::traffic::Traffic;
@@ -218,7 +220,7 @@ pub struct Channels<L: Link, C> {
     ready: Vec<Token>,
     turns: Turns,
     intake: Intake,
-    burst: Burst,
+    batches: Batches,
     forwarding: Forwarding,
     acks_due: Vec<Route>,
     /// How many more datagrams may be read before the next `gather`.
@@ -315,7 +317,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             ready: Vec::new(),
             turns: Turns::default(),
             intake: Intake::default(),
-            burst: Burst::default(),
+            batches: Batches::default(),
             forwarding: Forwarding::default(),
             acks_due: Vec::new(),
             datagrams_due: 0,
@@ -346,10 +348,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
     pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
-        if !self.try_coalesce(route, header, payload) {
+        if !self.try_hold_answer(route, header, payload) {
             self.send_from(route, header, payload, None);
         }
-        self.burst.note_sent(&self.cx.clock);
     }
 
     /// Sends a frame. Returns whether `source` is kept in place of a copy.
@@ -361,15 +362,24 @@ impl<L: Link, C: Clock> Channels<L, C> {
         payload: Span,
         source: Option<(Transfer, At<Region>)>,
     ) -> bool {
-        let send = |channel: &mut Channel<_>, cx: &mut Context<L, C>| {
-            channel.send(cx, header, payload, source, Writing::Now)
-        };
-        let mut is_kept = self.update(route, send);
-        if is_kept.is_none() && !self.forgotten.get(route.peer) {
-            self.open(route);
-            is_kept = self.update(route, send);
+        self.make_way(route);
+        self.update_or_open(route, |channel, cx| channel.send(cx, header, payload, source, Writing::Now))
+            == Some(true)
+    }
+
+    /// Like [`update`](Self::update), for a channel that need not be in the table. `None` if its peer is forgotten.
+    #[inline]
+    fn update_or_open<T>(
+        &mut self,
+        route: Route,
+        mut act: impl FnMut(&mut Channel<L::Stream>, &mut Context<L, C>) -> T,
+    ) -> Option<T> {
+        let outcome = self.update(route, &mut act);
+        if outcome.is_some() || self.forgotten.get(route.peer) {
+            return outcome;
         }
-        is_kept == Some(true)
+        self.open(route);
+        self.update(route, act)
     }
 
     /// Puts a channel in the table. The next [`update`](Self::update) takes it out again if it has no need to be there.
@@ -461,7 +471,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// expects without asking first, and leaves the rest to its next call.
     #[inline]
     pub fn gather_from(&mut self, sources: Sources) {
-        self.end_burst();
+        self.batches.is_answering = false;
+        self.send_held();
         self.write_envelopes();
         self.intake.begin_pass(!self.cx.inbox.is_empty());
         if !self.acks_due.is_empty() {
@@ -532,13 +543,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn next_arrival(&mut self) -> Option<Arrival> {
         // Every pass over shared memory ends here.
-        if self.intake.is_cut_short
-            || !self.has_arrivals() && self.turns.is_empty() && self.datagrams_due == 0
-        {
-            None
-        } else {
-            self.serve_until_arrival()
+        let is_over = self.intake.is_cut_short
+            || !self.has_arrivals() && self.turns.is_empty() && self.datagrams_due == 0;
+        if mem::take(&mut self.batches.is_answering) && (is_over || self.cx.inbox.is_empty()) {
+            self.send_batches();
         }
+        if is_over {
+            return None;
+        }
+        let arrival = self.serve_until_arrival();
+        self.batches.is_answering = arrival.is_some();
+        if arrival.is_none() {
+            self.send_batches();
+        }
+        arrival
     }
 
     #[inline]
@@ -581,7 +599,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub fn next_due(&self) -> Option<Duration> {
         if !self.has_arrivals()
             && self.acks_due.is_empty()
-            && !self.burst.is_coalescing()
+            && (self.batches.is_empty() || self.batches.due.is_some())
             && !self.forwarding.has_unwritten()
         {
             self.cx.link.next_due()
@@ -616,6 +634,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// broken, and once `is_late`, for none whose host has taken all that it will, or that needs a detour: the
     /// relays are ending too.
     pub fn wind_down(&mut self, is_late: bool) -> bool {
+        self.send_held();
         self.retire_up_to(usize::MAX);
         let is_over = |channel: &mut Box<Channel<_>>| {
             channel.outbox.is_empty()

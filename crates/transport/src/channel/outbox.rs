@@ -8,7 +8,7 @@ use shoal_wire::{CommId, Header, Transfer};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::limits::{ACK_BYTES, IN_PLACE_ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
-use super::record::{PREFIX_BYTES, Prefix};
+use super::record::{ACK_NOW, PREFIX_BYTES, Prefix};
 use crate::link::Span;
 
 /// What a frame takes besides its record: its place in the queue, and the allocator's header.
@@ -39,7 +39,7 @@ impl Store {
 
     /// A buffer that holds a prefix and then a payload.
     #[inline]
-    fn record(&mut self, prefix: &Prefix, payload: Span) -> Vec<u8> {
+    pub fn record(&mut self, prefix: &Prefix, payload: Span) -> Vec<u8> {
         // Neither conversion moves anything.
         let mut record = VecDeque::from(self.take(PREFIX_BYTES + payload.bytes));
         record.extend(prefix.as_bytes());
@@ -163,6 +163,31 @@ impl Outbox {
             Kept { record: store.record(prefix, payload), in_place: None, sent_at: now, is_envelope },
             store,
         );
+    }
+
+    /// Numbers a record that has been made already, and keeps it.
+    #[inline]
+    pub fn push_record(
+        &mut self,
+        mut record: Vec<u8>,
+        (ack, flags): (u32, u32),
+        now: Duration,
+        store: &mut Store,
+    ) {
+        let header = Prefix::read_from_prefix(&record).expect("a record begins with a prefix").0.header;
+        let flags = flags | if self.should_ask(&header, false, store) { ACK_NOW } else { 0 };
+        record[..PREFIX_BYTES].copy_from_slice(Prefix::new(self.end(), ack, flags, header).as_bytes());
+        let is_envelope = header.comm() == CommId::ENVELOPES;
+        self.keep(Kept { record, in_place: None, sent_at: now, is_envelope }, store);
+    }
+
+    /// Takes flags off the latest record, which must not have left.
+    pub fn clear_flags(&mut self, cleared: u32) {
+        if let Some(kept) = self.frames.back_mut() {
+            let Prefix { number, ack, flags, header, .. } = kept.prefix();
+            let prefix = Prefix::new(number, ack, flags & !cleared, header);
+            kept.record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
+        }
     }
 
     /// Keeps a frame without copying its payload. It counts in full, since it may be copied at any time.

@@ -16,7 +16,7 @@ pub const DAMAGE: u32 = 4;
 pub const INFLOW: u32 = 8;
 /// A flow into its sender's node is stalled, and the others are to make way.
 pub const YIELD: u32 = 16;
-/// The record was first sent as a datagram.
+/// The record was first sent in a datagram, and was the last there.
 pub const DATAGRAM: u32 = 32;
 /// Its sender has needed the connection's copy of a datagram.
 pub const MISSED: u32 = 64;
@@ -44,6 +44,12 @@ impl Prefix {
     #[inline]
     pub fn new(number: u32, ack: u32, flags: u32, header: Header) -> Self {
         Self { number, ack, flags, checksum: shoal_wire::checksum([number, ack, flags].as_bytes()), header }
+    }
+
+    /// The prefix of a frame that has yet to get its number.
+    #[inline]
+    pub(super) fn unnumbered(header: Header) -> Self {
+        Self { number: 0, ack: 0, flags: 0, checksum: 0, header }
     }
 
     /// A record with no frame.

@@ -8,10 +8,11 @@ use shoal_plan::Lane;
 use shoal_wire::{At, CommId, Header, Process, Transfer};
 use zerocopy::IntoBytes;
 
+use super::batch::BurstHistory;
 use super::connect_limit::Ticket;
 use super::connection::Connection;
+use super::datagram::Cargo;
 use super::deframer::{End, Record};
-use super::flood::Writing;
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, CONNECTS, EVICTION_TIMEOUT, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
@@ -47,6 +48,14 @@ pub(super) enum Wait {
     },
 }
 
+/// When a frame that is being sent goes to the socket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writing {
+    Now,
+    /// With those that follow it, when the channel is next flushed.
+    Later,
+}
+
 pub(super) struct Channel<S> {
     pub route: Route,
     pub outbox: Outbox,
@@ -55,6 +64,7 @@ pub(super) struct Channel<S> {
     pub connects: Vec<S>,
     pub watchdog: Watchdog,
     pub wait: Wait,
+    pub bursts: BurstHistory,
     /// The place within the peer's connect limit. It is held from a first connect until the peer's process
     /// answers, or the attempt is given up.
     ticket: Option<Ticket>,
@@ -99,6 +109,7 @@ impl<S> Channel<S> {
             connects: Vec::new(),
             watchdog: Watchdog::default(),
             wait: Wait::Nothing,
+            bursts: BurstHistory::default(),
             ticket: None,
             node_ticket: None,
             is_retiring: false,
@@ -183,16 +194,15 @@ impl<S> Channel<S> {
         source: Option<(Transfer, At<Region>)>,
         writing: Writing,
     ) -> bool {
-        let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
-        let flags = if should_ask { ACK_NOW } else { 0 };
-        if self.outbox.is_empty() {
-            self.watchdog = Watchdog::default();
-        }
-        self.mark_used(&mut cx.uses);
-        if self.try_datagram(cx, flags, header, payload, writing) {
-            self.start_loss_timer(cx);
+        let cargo = Cargo::of(header);
+        if writing == Writing::Now && self.suits_datagram(cx, cargo) {
+            let record = cx.store.record(&Prefix::unnumbered(*header), payload);
+            self.send_datagram(cx, [record].into_iter());
             return false;
         }
+        let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
+        let flags = if should_ask { ACK_NOW } else { 0 };
+        self.note_sending(&mut cx.uses);
         cx.expects_datagram &= self.route.lane == Lane::Bulk;
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
         if let Some(open) = &mut self.connection {
@@ -223,6 +233,57 @@ impl<S> Channel<S> {
         self.start_loss_timer(cx);
         self.watch(cx);
         source.is_some()
+    }
+
+    /// Sends a [batch](super::batch), in one datagram or one write.
+    pub fn send_records(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        records: impl ExactSizeIterator<Item = Vec<u8>>,
+        cargo: Cargo,
+    ) {
+        if self.suits_datagram(cx, cargo) {
+            return self.send_datagram(cx, records);
+        }
+        let was_waiting =
+            self.connection.as_ref().is_some_and(|open| open.has_unwritten_frames(&self.outbox));
+        self.keep_records(cx, records, if self.is_retiring { ACK_NOW } else { 0 });
+        if !was_waiting {
+            self.write_records(cx);
+        }
+    }
+
+    /// Numbers records and puts them in the outbox. The last gets `flags`.
+    #[inline]
+    pub(super) fn keep_records(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        mut records: impl ExactSizeIterator<Item = Vec<u8>>,
+        flags: u32,
+    ) {
+        self.note_sending(&mut cx.uses);
+        while let Some(record) = records.next() {
+            let flags = if records.len() == 0 { flags } else { 0 };
+            self.outbox.push_record(record, (self.received, flags), cx.running, &mut cx.store);
+        }
+    }
+
+    /// Writes the records that have just been kept, behind any that went as datagrams and may have been lost.
+    pub(super) fn write_records(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let Some(open) = &mut self.connection else { return };
+        open.queue_skipped(&self.outbox);
+        cx.expects_datagram = false;
+        self.flush(cx);
+        self.start_loss_timer(cx);
+        self.watch(cx);
+    }
+
+    #[inline]
+    fn note_sending(&mut self, uses: &mut u64) {
+        if self.outbox.is_empty() {
+            self.watchdog = Watchdog::default();
+        }
+        self.mark_used(uses);
     }
 
     /// Gives the channel's streams their turn, and returns the bytes that they moved.

@@ -83,10 +83,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
             - Duration::from_nanos(((now + self.cx.clock.phase()).as_nanos() % period.as_nanos()) as u64)
     }
 
-    fn set_alarm(&mut self) {
+    pub(super) fn set_alarm(&mut self) {
         let connects =
             [&self.pauses.agenda, &self.standbys_due].map(|agenda| agenda.first().map(|&(time, _)| time));
-        self.cx.clock.set_alarm(connects.into_iter().chain([self.next_tick]).flatten().min());
+        self.cx
+            .clock
+            .set_alarm(connects.into_iter().chain([self.next_tick, self.batches.due]).flatten().min());
     }
 
     #[cold]

@@ -8,7 +8,8 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use shoal_os::Region;
-use shoal_wire::{LinkHealth, Transport};
+use shoal_plan::Lane;
+use shoal_wire::{At, Header, LinkHealth, Process, Transport};
 
 pub use self::tcp::NetworkSetup;
 pub use crate::channel::Losses;
@@ -18,6 +19,12 @@ pub use crate::tcp::listeners;
 
 /// A [`Transport`] between nodes, with what a real process needs in order to sleep on it and to close it.
 pub trait Network: Transport<Region> + LinkHealth + Send {
+    /// Like [`send`](Transport::send), for a send that nobody waits for yet. The frame may be held so that it leaves with
+    /// others for the same peer: until [`send_held`](Self::send_held) or a `gather`, which
+    /// [`control_work`](Self::control_work) soon asks for.
+    fn send_soon(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>);
+    /// Sends the frames that are held.
+    fn send_held(&mut self);
     /// Readable whenever `gather` would find anything. Wait on it with `poll`: inside another epoll set it
     /// would slow every packet, even while nobody waits.
     fn any_work(&self) -> BorrowedFd<'_>;

@@ -191,6 +191,15 @@ impl<L: Link> LinkHealth for ChannelNetwork<L> {
 }
 
 impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
+    fn send_soon(&mut self, to: Process, lane: Lane, header: &Header, At(region, offset): At<Region>) {
+        let route = Route { peer: to, lane };
+        self.channels.send_soon(route, header, Span { region, offset, bytes: header.length() });
+    }
+
+    fn send_held(&mut self) {
+        self.channels.send_held();
+    }
+
     fn any_work(&self) -> BorrowedFd<'_> {
         self.poller.any()
     }

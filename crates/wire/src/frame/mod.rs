@@ -103,6 +103,12 @@ impl Header {
         self.kind_and_length >> 24 == u32::from(SENDER + p2p::EAGER)
     }
 
+    /// Whether the frame is from the sender or the receiver of a point-to-point message.
+    #[inline]
+    pub fn is_point_to_point(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Sender(_) | Frame::Receiver(_)))
+    }
+
     /// Whether the frame is a whole message, or a batch of one-sided commands that will be answered.
     #[inline]
     pub fn may_be_in_dialogue(&self) -> bool {

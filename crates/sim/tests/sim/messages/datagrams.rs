@@ -15,7 +15,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 async fn exchange(caller: Caller, long_period: usize, rounds: &Cell<usize>) {
     let (world, other) = (caller.world().await, 1 - caller.me());
     for round in 1.. {
-        let bytes = if round % long_period == 0 { 3000 } else { 500 };
+        let bytes = if round % long_period == 0 { 7000 } else { 500 };
         let messages = [round.to_le_bytes().to_vec(), vec![round as u8; bytes]];
         let receives = [(); 2].map(|()| caller.receive(world, Some(other), Some(0), bytes));
         for message in messages.clone() {
@@ -49,6 +49,54 @@ fn a_dialogue_keeps_its_order_through_loss_resets_and_damage() {
             while rounds.get() < goal {
                 assert!(simulation.step(LIMIT), "seed {seed}: stuck in round {}", rounds.get());
             }
+            if rng.bool() { simulation.reset(0, 1) } else { simulation.damage(1, Damage::OneFrame) }
+        }
+    }
+}
+
+/// Exchanges a checked message for each of the round's `fields`, for ever, and computes before some of its waits.
+async fn exchange_fields(caller: Caller, fields: fn(usize) -> usize, bytes: usize, rounds: &Cell<usize>) {
+    let (world, other) = (caller.world().await, 1 - caller.me());
+    for round in 1.. {
+        let (tags, message) = (0..fields(round) as u64, |tag| vec![round as u8 ^ tag as u8; bytes]);
+        let receives =
+            Vec::from_iter(tags.clone().map(|tag| caller.receive(world, Some(other), Some(tag), bytes)));
+        let send = |tag| caller.send(world, other, tag, message(tag), SendMode::Standard);
+        let sends = Vec::from_iter(tags.clone().map(send));
+        if round % 4 == 0 {
+            caller.compute(Duration::from_micros(100)).await;
+        }
+        for (tag, (receive, send)) in tags.zip(receives.into_iter().zip(sends)) {
+            assert_eq!(caller.finish(receive).await.unwrap().1, message(tag));
+            caller.finish(send).await.unwrap();
+        }
+        rounds.set(round);
+    }
+}
+
+#[test]
+fn a_halo_of_eight_fields_takes_one_packet_each_way() {
+    let (mut setup, rounds) = (Setup::new(&Layout::block(&[1; 2]), 1), Cell::new(0));
+    setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: LIMIT, loss: 0.0 });
+    let mut simulation = Simulation::new(&setup, |caller| exchange_fields(caller, |_| 8, 512, &rounds));
+    run_to(&mut simulation, &rounds, 20);
+    let before = simulation.packets().sent;
+    run_to(&mut simulation, &rounds, 1020);
+    let packets = simulation.packets().sent - before;
+    assert!(packets < 2 * 1000 + 50, "1,000 exchanges took {packets} packets");
+}
+
+#[test]
+fn batches_of_any_length_keep_their_order_through_loss_resets_and_damage() {
+    for seed in 0..30 {
+        let (rng, rounds) = (&mut Rng::with_seed(seed), Cell::new(0));
+        let setup = Setup { hardware: Hardware::random(rng), ..Setup::new(&Layout::block(&[1; 2]), seed) };
+        let (fields, bytes) =
+            (|round| [8, 8, 3, 8, 8, 8, 1, 8, 8, 8, 20][round % 11], [8, 500, 3000][seed as usize % 3]);
+        let mut simulation =
+            Simulation::new(&setup, |caller| exchange_fields(caller, fields, bytes, &rounds));
+        for goal in (10..200).step_by(10) {
+            run_to(&mut simulation, &rounds, goal);
             if rng.bool() { simulation.reset(0, 1) } else { simulation.damage(1, Damage::OneFrame) }
         }
     }

@@ -1,7 +1,7 @@
-//! The form of a datagram: one [record](crate::channel::record), encrypted and authenticated by AES-GCM.
+//! The form of a datagram: [records](crate::channel::record), encrypted and authenticated by AES-GCM.
 //!
 //! ```text
-//! job's tag (8)   sender (4)   counter (8)   MAC (16)   record (64 + n)
+//! job's tag (8)   sender (4)   counter (8)   MAC (16)   record (64 + n)   ...
 //! ```
 //!
 //! A connection protects its records by its handshake. A datagram has no such cover: anybody can send one to a process,
@@ -10,16 +10,14 @@
 
 use std::io;
 
-use aes_gcm::{AeadInOut, Aes128Gcm, KeyInit};
+use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, Tag, UnboundKey};
 use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::channel::record::{PREFIX_BYTES, Prefix};
 use crate::directory::{MacTag, Secret};
-use crate::link::Span;
 
-/// What a datagram holds besides its payload.
-pub const FRAMING_BYTES: usize = size_of::<Head>() + PREFIX_BYTES;
+/// What a datagram holds besides its records.
+pub const HEAD_BYTES: usize = size_of::<Head>();
 
 /// What all of a job's datagrams begin with, so that the kernel can drop those of strangers.
 pub fn job_tag(secret: &Secret) -> [u8; 8] {
@@ -42,14 +40,14 @@ struct Nonce {
 }
 
 impl Nonce {
-    fn bytes(self) -> [u8; 12] {
-        zerocopy::transmute!(self)
+    fn for_cipher(self) -> aead::Nonce {
+        aead::Nonce::assume_unique_for_key(zerocopy::transmute!(self))
     }
 }
 
 /// One process's means of making and reading datagrams.
 pub struct Cipher {
-    key: Box<Aes128Gcm>,
+    key: Box<LessSafeKey>,
     job_tag: [u8; 8],
     me: u32,
     /// It starts at random, so that a process which is restarted with the same secret repeats no nonce.
@@ -58,27 +56,31 @@ pub struct Cipher {
 
 impl Cipher {
     pub fn new(secret: &Secret, me: Process) -> io::Result<Self> {
-        let key = Box::new(Aes128Gcm::new(&secret.mac("shoal datagram key", &[]).into()));
+        let key = UnboundKey::new(&AES_128_GCM, &secret.mac("shoal datagram key", &[]));
+        let key = Box::new(LessSafeKey::new(key.expect("a MAC is as long as a key")));
         Ok(Self { key, job_tag: job_tag(secret), me: me as u32, counter: getrandom::u64()? })
     }
 
     /// Makes a datagram in `room`. `connection` is the MAC of the connection's hello.
     #[inline]
-    pub fn encrypt<'a>(
+    pub fn encrypt<'a, 'b>(
         &mut self,
         connection: &MacTag,
-        prefix: &Prefix,
-        payload: Span,
+        records: impl Iterator<Item = &'b [u8]>,
         room: &'a mut [u8],
     ) -> &'a [u8] {
-        let datagram = &mut room[..FRAMING_BYTES + payload.bytes];
-        let (head, record) = Head::mut_from_prefix(datagram).expect("there is room for it");
-        record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
-        payload.region.read(payload.offset, &mut record[PREFIX_BYTES..]);
+        let mut end = HEAD_BYTES;
+        for record in records {
+            room[end..end + record.len()].copy_from_slice(record);
+            end += record.len();
+        }
+        let datagram = &mut room[..end];
+        let (head, body) = Head::mut_from_prefix(datagram).expect("there is room for it");
         self.counter = self.counter.wrapping_add(1);
         let nonce = Nonce { sender: self.me.to_le_bytes(), counter: self.counter.to_le_bytes() };
-        let mac = self.key.encrypt_inout_detached(&nonce.bytes().into(), connection, record.into());
-        *head = Head { job_tag: self.job_tag, nonce, mac: mac.expect("a record is short").into() };
+        let tag = self.key.seal_in_place_separate_tag(nonce.for_cipher(), Aad::from(connection), body);
+        let mac = *tag.expect("a datagram is short").as_ref().first_chunk().expect("a tag is a MAC's size");
+        *head = Head { job_tag: self.job_tag, nonce, mac };
         datagram
     }
 
@@ -88,34 +90,24 @@ impl Cipher {
         Some(u32::from_le_bytes(Head::ref_from_prefix(datagram).ok()?.0.nonce.sender) as Process)
     }
 
-    /// A datagram's prefix and payload, if its sender made it for this connection and it is intact.
+    /// A datagram's records, if its sender made it for this connection and it is intact.
     #[inline]
-    pub fn decrypt<'a>(&self, connection: &MacTag, datagram: &'a mut [u8]) -> Option<(Prefix, &'a [u8])> {
-        let (head, record) = Head::mut_from_prefix(datagram).ok()?;
-        let (nonce, mac) = (head.nonce.bytes().into(), head.mac.into());
-        self.key.decrypt_inout_detached(&nonce, connection, record.into(), &mac).ok()?;
-        Prefix::read_from_prefix(record)
-            .ok()
-            .filter(|(prefix, payload)| prefix.header.length() == payload.len())
+    pub fn decrypt<'a>(&self, connection: &MacTag, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (head, body) = Head::mut_from_prefix(datagram).ok()?;
+        let (nonce, tag) = (head.nonce.for_cipher(), Tag::from(head.mac));
+        Some(self.key.open_in_place_separate_tag(nonce, Aad::from(connection), tag, body, 0..).ok()?)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal_os::Region;
-    use shoal_wire::Header;
-
     use super::*;
     use crate::link::DATAGRAM_BYTES;
 
     const PAYLOAD: &[u8] = b"the step size";
 
     fn datagram(cipher: &mut Cipher) -> Vec<u8> {
-        let region = &Region::zeroed(PAYLOAD.len());
-        region.write(0, PAYLOAD);
-        let prefix = Prefix::new(1, 2, 0, Header::bare_for(PAYLOAD, 0, 0));
-        let payload = Span { region, offset: 0, bytes: PAYLOAD.len() };
-        cipher.encrypt(&[7; 16], &prefix, payload, &mut [0; DATAGRAM_BYTES]).to_vec()
+        cipher.encrypt(&[7; 16], PAYLOAD.chunks(5), &mut [0; DATAGRAM_BYTES]).to_vec()
     }
 
     #[test]
@@ -124,7 +116,7 @@ mod tests {
         let datagram = datagram(&mut ours);
         assert!(!datagram.windows(PAYLOAD.len()).any(|part| part == PAYLOAD));
         assert_eq!(Cipher::sender(&datagram), Some(3));
-        assert_eq!(ours.decrypt(&[7; 16], &mut datagram.clone()).unwrap().1, PAYLOAD);
+        assert_eq!(ours.decrypt(&[7; 16], &mut datagram.clone()).unwrap(), PAYLOAD);
         assert!(ours.decrypt(&[8; 16], &mut datagram.clone()).is_none());
         assert!(theirs.decrypt(&[7; 16], &mut datagram.clone()).is_none());
     }

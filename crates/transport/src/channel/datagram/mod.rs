@@ -1,7 +1,7 @@
 //! A short cut for the frames of small collectives, halos and one-sided calls: a datagram beside the connection.
 //!
-//! The datagram holds the very record that the connection would have carried. The connection passes over that record,
-//! and goes back for it if no acknowledgement has come when the [loss timer](super::loss_timer) runs out, or before it
+//! The datagram holds the very records that the connection would have carried. The connection passes over those records,
+//! and goes back for them if no acknowledgement has come when the [loss timer](super::loss_timer) runs out, or before it
 //! writes a later frame. The receiver takes each number once, from whichever brings it first.
 //!
 //! ```text
@@ -23,21 +23,51 @@ use std::time::Duration;
 
 use shoal_plan::Lane;
 use shoal_wire::{Header, Process};
+use zerocopy::FromBytes;
 
 pub(super) use self::cipher::Cipher;
 pub(crate) use self::cipher::job_tag;
 use super::connection::Connection;
-use super::flood::Writing;
 use super::limits::{
-    DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_FRAMES, EARLY_DATAGRAMS,
-    TOLERATED_MISSES, UNASKED_DATAGRAMS,
+    DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_BYTES, DIALOGUE_DATAGRAMS,
+    EARLY_DATAGRAMS, TOLERATED_MISSES, UNASKED_DATAGRAMS,
 };
 use super::path::Path;
-use super::record::{ACK_NOW, DATAGRAM, Prefix, is_before};
+use super::record::{ACK_NOW, DATAGRAM, PREFIX_BYTES, Prefix, is_before};
 use super::state::Channel;
 use super::{Arrival, Channels, Context, Route};
 use crate::directory::MacTag;
-use crate::link::{Clock, DATAGRAM_BYTES, Link, ORDINARY_DATAGRAM_BYTES, Span};
+use crate::link::{Clock, DATAGRAM_BYTES, Link, ORDINARY_DATAGRAM_BYTES};
+
+/// What some frames that leave together come to, as far as that decides whether they may be a datagram.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cargo {
+    pub frames: u32,
+    /// The size of their records.
+    pub bytes: usize,
+    /// Whether any is not a collective's, so that only a dialogue bounds how many are in flight.
+    needs_dialogue: bool,
+    pub needs_connection: bool,
+}
+
+impl Cargo {
+    #[inline]
+    pub fn of(header: &Header) -> Self {
+        let mut cargo = Self::default();
+        cargo.add(header);
+        cargo
+    }
+
+    #[inline]
+    pub fn add(&mut self, header: &Header) {
+        self.frames += 1;
+        self.bytes += PREFIX_BYTES + header.length();
+        if !header.is_collective() {
+            self.needs_dialogue = true;
+            self.needs_connection |= !header.may_be_in_dialogue();
+        }
+    }
+}
 
 /// What a connection knows of the datagrams beside it.
 #[derive(Default)]
@@ -46,8 +76,8 @@ pub(super) struct Datagrams {
     connection: MacTag,
     /// How many of the latest frames it has passed over. Some may have been acknowledged since.
     pub skipped: u32,
-    /// Frames that have overtaken earlier ones.
-    early: Vec<(Prefix, Vec<u8>)>,
+    /// The records of each datagram that has overtaken earlier frames, with the number of the first.
+    early: Vec<(u32, Vec<u8>)>,
     /// Each miss adds [`DATAGRAMS_PER_MISS`], and each datagram takes one off.
     miss_debt: u32,
     /// It sends none before this running time.
@@ -95,93 +125,100 @@ impl Datagrams {
 }
 
 impl<S> Channel<S> {
-    /// Sends a frame as a datagram if that suits it, and returns whether it did.
+    /// Whether these frames should go as a datagram.
     #[inline]
-    pub(super) fn try_datagram(
-        &mut self,
-        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        flags: u32,
-        header: &Header,
-        payload: Span,
-        writing: Writing,
+    pub(super) fn suits_datagram(
+        &self,
+        cx: &Context<impl Link<Stream = S>, impl Clock>,
+        cargo: Cargo,
     ) -> bool {
-        let bytes = cipher::FRAMING_BYTES + payload.bytes;
-        let is_jumbo = bytes > ORDINARY_DATAGRAM_BYTES;
-        let suits = self.route.lane == Lane::Small
-            && bytes <= DATAGRAM_BYTES
-            && (header.is_collective()
-                || header.may_be_in_dialogue()
-                    && !is_jumbo
-                    && writing == Writing::Now
-                    && self.is_in_dialogue());
-        let is_ready = |open: &&mut Connection<S>| {
-            suits
-                && !self.is_retiring
-                && open.has_heard
+        let bytes = cipher::HEAD_BYTES + cargo.bytes;
+        let is_ready = |open: &Connection<S>| {
+            open.has_heard
                 && open.path == Path::Direct
                 && !cx.advice(self.route.peer).get().is_detour()
                 && !open.wants_to_write(&self.outbox)
                 && open.datagrams.paused_until <= cx.running
-                && (!is_jumbo || open.datagrams.jumbos_paused_until <= cx.running)
+                && (bytes <= ORDINARY_DATAGRAM_BYTES || open.datagrams.jumbos_paused_until <= cx.running)
                 // After a lone frame no acknowledgement would come in time, and the copy would always follow.
                 && open.loss_timer.is_recent(&cx.loss_clock)
         };
-        let Some(open) = self.connection.as_mut().filter(is_ready) else { return false };
-        let number = self.outbox.end();
-        let skipped = open.datagrams.skipped.min(number.wrapping_sub(self.outbox.first)) + 1;
-        let flags = flags | DATAGRAM | if skipped.is_multiple_of(DATAGRAMS_PER_ACK) { ACK_NOW } else { 0 };
-        let prefix = Prefix::new(number, self.received, flags, *header);
-        let datagram = cx.cipher.encrypt(&open.datagrams.connection, &prefix, payload, &mut cx.datagram_room);
+        self.route.lane == Lane::Small
+            && bytes <= DATAGRAM_BYTES
+            && !cargo.needs_connection
+            && (!cargo.needs_dialogue || cargo.bytes <= DIALOGUE_BYTES && self.is_in_dialogue(cargo.frames))
+            && !self.is_retiring
+            && self.connection.as_ref().is_some_and(is_ready)
+    }
+
+    /// Sends records that [suit](Self::suits_datagram) a datagram. If the link refuses that, the connection takes them.
+    #[inline]
+    pub(super) fn send_datagram(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        records: impl ExactSizeIterator<Item = Vec<u8>>,
+    ) {
+        let (first, frames) = (self.outbox.end(), records.len() as u32);
+        let earlier = self.connection.as_ref().map_or(0, |open| open.datagrams.skipped);
+        let skipped = earlier.min(first.wrapping_sub(self.outbox.first)) + frames;
+        let should_ask = (skipped / frames).is_multiple_of(DATAGRAMS_PER_ACK);
+        self.keep_records(cx, records, DATAGRAM | if should_ask { ACK_NOW } else { 0 });
+        let open = self.connection.as_mut().expect("a datagram goes beside a connection");
+        let datagram =
+            cx.cipher.encrypt(&open.datagrams.connection, self.outbox.records(first), &mut cx.datagram_room);
         if !cx.link.send_datagram(&mut open.stream, self.route.peer, datagram) {
             open.datagrams.jumbos_paused_until = cx.running + DATAGRAM_PAUSE;
-            return false;
+            self.outbox.clear_flags(DATAGRAM);
+            return self.write_records(cx);
         }
-        self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         open.skip_to(self.outbox.end(), &self.outbox);
         (open.datagrams.skipped, open.datagrams.has_sent) = (skipped, true);
         open.datagrams.miss_debt = open.datagrams.miss_debt.saturating_sub(1);
         (open.ack, self.is_ack_due, self.ack_age) = (self.received, false, Duration::ZERO);
         cx.expects_datagram = true;
-        true
+        self.start_loss_timer(cx);
     }
 
     /// Whether the peer's frames keep acknowledging this end's, as in a halo exchange. That bounds what is in flight.
-    fn is_in_dialogue(&self) -> bool {
+    fn is_in_dialogue(&self, frames: u32) -> bool {
         let unacknowledged = self.outbox.end().wrapping_sub(self.outbox.first);
         let follows_datagram = self.connection.as_ref().is_some_and(|open| open.datagrams.skipped > 0);
-        unacknowledged < DIALOGUE_FRAMES && (self.owes_ack() || follows_datagram)
+        unacknowledged < DIALOGUE_DATAGRAMS * frames && (self.owes_ack() || follows_datagram)
     }
 
-    /// Delivers a datagram's frame if it is the next. Whatever is dropped here comes by the connection.
+    /// Delivers those of a datagram's frames that are the next. Whatever is dropped here comes by the connection.
     #[inline]
-    fn take_datagram(
-        &mut self,
-        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        prefix: Prefix,
-        payload: &[u8],
-    ) {
+    fn take_datagram(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, records: &[u8]) {
         let Some(open) = &mut self.connection else { return };
-        if is_before(prefix.number, self.received) || is_before(self.outbox.end(), prefix.ack) {
+        let Ok((Prefix { number, ack, .. }, _)) = Prefix::read_from_prefix(records) else { return };
+        if is_before(self.outbox.end(), ack) {
             open.datagrams.absent -= 1;
             return;
         }
-        if prefix.number != self.received || !open.admits_datagram() {
+        if is_before(self.received, number) || number == self.received && !open.admits_datagram() {
             if open.datagrams.early.len() < EARLY_DATAGRAMS {
-                open.datagrams.early.push((prefix, payload.to_vec()));
+                open.datagrams.early.push((number, records.to_vec()));
             } else {
                 open.datagrams.absent -= 1;
             }
             return;
         }
-        let Some(record) = cx.pool.record_of(prefix, payload) else {
+        let mut flags = 0;
+        if open.admits_datagram() {
+            cx.pool.split_datagram(records, |record| {
+                if record.prefix.number == self.received {
+                    (self.received, flags) = (self.received.wrapping_add(1), flags | record.prefix.flags);
+                    cx.inbox.push_back(Arrival::Frame(self.route, record));
+                }
+            });
+        }
+        self.is_ack_due |= flags & ACK_NOW != 0;
+        if flags & DATAGRAM == 0 {
             open.datagrams.absent -= 1;
             return;
-        };
-        cx.inbox.push_back(Arrival::Frame(self.route, record));
-        self.received = self.received.wrapping_add(1);
-        self.is_ack_due |= prefix.flags & ACK_NOW != 0;
+        }
         self.mark_used(&mut cx.uses);
-        self.take_ack(cx, prefix.ack, false);
+        self.take_ack(cx, ack, false);
     }
 
     /// Delivers the datagrams that were waiting for an earlier frame.
@@ -189,10 +226,10 @@ impl<S> Channel<S> {
     pub(super) fn take_early_datagrams(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         while let Some(open) = self.connection.as_mut().filter(|open| open.admits_datagram())
             && let early = &mut open.datagrams.early
-            && let Some(index) = early.iter().position(|(prefix, _)| !is_before(self.received, prefix.number))
+            && let Some(index) = early.iter().position(|&(number, _)| !is_before(self.received, number))
         {
-            let (prefix, payload) = early.swap_remove(index);
-            self.take_datagram(cx, prefix, &payload);
+            let (_, records) = early.swap_remove(index);
+            self.take_datagram(cx, &records);
         }
     }
 
@@ -261,10 +298,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
                 let Some(open) = &channel.connection else { return };
                 let has_early = open.datagrams.has_early();
-                if let Some((prefix, payload)) =
-                    cx.cipher.decrypt(&open.datagrams.connection, &mut room[..bytes])
-                {
-                    channel.take_datagram(cx, prefix, payload);
+                if let Some(records) = cx.cipher.decrypt(&open.datagrams.connection, &mut room[..bytes]) {
+                    channel.take_datagram(cx, records);
                     cx.expects_datagram = true;
                 }
                 if has_early {

@@ -1,9 +1,9 @@
 //! Channels in a seeded world. `SHOAL_CHANNEL_SEEDS` multiplies the number of seeds.
 
 mod alarms;
+mod batches;
 mod crowded_cores;
 mod detours;
-mod floods;
 mod forwarding;
 mod full_links;
 mod in_place;
