@@ -102,6 +102,7 @@
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
+- [batches](batches.md): the short frames for one peer leave together.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

@@ -195,8 +195,58 @@ static void changed_partition(void) {
     }
 }
 
+/* Rank 0 sends fewer messages in a row than it used to, so they are held for more. It is stopped as soon as they are complete,
+ * or else it stays out of the library. Either way rank 1 must get them, and only then lets it go on. */
+static void held_sends_leave(void) {
+    enum { USUAL = 8, FEWER = 3, HABIT = 20, WAITALL = 0, WAIT, TESTALL, BLOCKING, COMPUTE, ENDINGS };
+    sigset_t go_on;
+    sigemptyset(&go_on), sigaddset(&go_on, SIGUSR1), sigprocmask(SIG_BLOCK, &go_on, NULL);
+    int pid = getpid(), values[USUAL], is_done;
+    MPI_Bcast(&pid, 1, MPI_INT, 0, WORLD);
+    for (int round = 1; round <= ENDINGS * HABIT; round++) {
+        int count = round % HABIT ? USUAL : FEWER, ending = count == USUAL ? WAITALL : round / HABIT - 1;
+        MPI_Request requests[USUAL];
+        for (int tag = 0; rank == 1 && tag < count; tag++) {
+            MPI_Recv(&values[tag], 1, MPI_INT, 0, tag, WORLD, MPI_STATUS_IGNORE);
+            CHECK(values[tag] == round + tag, "round %d, tag %d", round, tag);
+        }
+        if (rank == 1) {
+            MPI_Irecv(NULL, 0, MPI_BYTE, 0, USUAL, WORLD, requests);
+            if (ending == COMPUTE)
+                kill(pid, SIGUSR1);
+            /* It may not have stopped yet. */
+            while (MPI_Test(requests, &is_done, MPI_STATUS_IGNORE), !is_done)
+                if (count == FEWER)
+                    kill(pid, SIGCONT);
+            MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
+            continue;
+        }
+        for (int tag = 0; tag < count; tag++) {
+            values[tag] = round + tag;
+            requests[tag] = MPI_REQUEST_NULL;
+            if (ending == BLOCKING)
+                MPI_Send(&values[tag], 1, MPI_INT, 1, tag, WORLD);
+            else
+                MPI_Isend(&values[tag], 1, MPI_INT, 1, tag, WORLD, &requests[tag]);
+        }
+        if (ending == WAITALL)
+            MPI_Waitall(count, requests, MPI_STATUSES_IGNORE);
+        for (int tag = 0; ending == WAIT && tag < count; tag++)
+            MPI_Wait(&requests[tag], MPI_STATUS_IGNORE);
+        for (is_done = ending != TESTALL; !is_done;)
+            MPI_Testall(count, requests, &is_done, MPI_STATUSES_IGNORE);
+        if (ending == COMPUTE)
+            while (sigwaitinfo(&go_on, NULL) < 0) {}
+        else if (count == FEWER)
+            raise(SIGSTOP);
+        MPI_Waitall(count, requests, MPI_STATUSES_IGNORE);
+        MPI_Sendrecv(NULL, 0, MPI_BYTE, 1, USUAL, NULL, 0, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
+    }
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(columns_beside_steps), CASE(matched_probes_in_a_flood), CASE(cancelled_pair),
+                          CASE(held_sends_leave),
                           CASE(pair_with_a_dead_destination), CASE(wildcard_after_two_losses),
                           CASE(messages_after_a_pause), CASE(changed_partition), CASE(requests_use_their_handler)};
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -55,3 +55,8 @@ fn parrived_and_a_nonblocking_flush_use_their_communicators_handler() {
     let run = Program::test("delivery").job("requests_use_their_handler").layout("1x2").run();
     assert_eq!(run.assert_passed_with_status(KILLED), 1);
 }
+
+#[test]
+fn a_held_send_leaves_before_it_is_complete_and_while_its_rank_computes() {
+    passes_on("2x1", "block", "delivery", "held_sends_leave");
+}

@@ -6,7 +6,7 @@ use shoal_plan::Rank;
 use shoal_wire::{Buffer, BufferGuard, Cause, Envelope, Fabric, Failure, Tag};
 
 use super::Comm;
-use crate::base::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
+use crate::base::limits::{FAR_EAGER_BYTES, POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::base::{Error, Request};
 use crate::p2p::{Claim, Pattern, SendMode, guard_of};
 use crate::worker::{Guarding, PeerTable, Worker};
@@ -78,8 +78,31 @@ impl<F: Fabric> Comm<F> {
         data: Buffer<F::Region>,
         guarding: Guarding,
     ) -> (Request, bool) {
+        if guarding == Guarding::On && self.is_long_and_far(worker, address.0, data.bytes) {
+            return self.announce_and_guard(worker, address, data);
+        }
         let guard = (guarding == Guarding::On).then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
+    }
+
+    /// Whether a message of this size would wait for a CTS from another node.
+    #[inline(always)]
+    pub fn is_long_and_far(&self, worker: &Worker<F>, to: Rank, bytes: usize) -> bool {
+        bytes > FAR_EAGER_BYTES && worker.is_remote(self.peer_table.group.process(to))
+    }
+
+    /// Only the fragments carry the guard, so it is made while the RTS and the CTS are on their way.
+    #[inline(never)]
+    fn announce_and_guard(
+        &mut self,
+        worker: &mut Worker<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Region>,
+    ) -> (Request, bool) {
+        let (request, is_held) = self.send_under(None, worker, address, data.clone());
+        let guard = guard_of(&mut worker.fabric, &data);
+        self.outgoing.set_guard(&worker.requests, request, guard);
+        (request, is_held)
     }
 
     /// Like [`send`](Self::send), with a buffer guard that was made earlier.

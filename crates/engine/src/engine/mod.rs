@@ -48,6 +48,7 @@ pub use self::standing::Standing;
 use self::task::Task;
 pub use self::task::{Channel, Form, IntercommColl, Role, Subtask};
 pub use self::unmatched::{NearMiss, Unmatched};
+use crate::base::limits::STARTING_PASSES;
 use crate::base::{Error, Group, JobConfig, Outcome, Request, Unattended};
 use crate::coll::Invocation;
 use crate::comm::{ActiveComms, Comm, PendingCreate};
@@ -358,16 +359,31 @@ impl<F: Fabric> Engine<F> {
         data: Buffer<F::Region>,
         guarding: Guarding,
     ) -> Request {
-        let (request, held) = self.with_comm(
+        let bytes = data.bytes;
+        let (is_long, (request, held)) = self.with_comm(
             comm,
             #[inline(always)]
-            |comm, worker| comm.send(worker, address, data, guarding),
+            |comm, worker| {
+                (comm.is_long_and_far(worker, address.0, bytes), comm.send(worker, address, data, guarding))
+            },
         );
-        // A caller that only ever sends would otherwise not see its credit come back.
-        if held {
+        if is_long && guarding == Guarding::On {
+            self.stream_while_drained(comm);
+        } else if held {
+            // A caller that only ever sends would otherwise not see its credit come back.
             self.poll(Sources::Network);
         }
         request
+    }
+
+    /// Moves long messages whose receives are posted, while their data is in the cache and their receivers keep up. It never waits.
+    #[inline(never)]
+    fn stream_while_drained(&mut self, comm: CommId) {
+        for _ in 0..STARTING_PASSES {
+            if !self.poll(Sources::Network) || !self.comms[&comm].outgoing.is_streaming() {
+                break;
+            }
+        }
     }
 
     /// Starts a receive. `None` is the wildcard.

@@ -7,7 +7,7 @@
 //! That alone would deadlock a receiver that wants the last message first. So while a sender holds anything, each
 //! receive that finds no match *asks* it for the first held message with its tag, whose RTS is then sent out of order.
 //! Such a message is the first of its tag, so a receive for that tag may take it. A receive for any tag may not, until
-//! all before it have arrived.
+//! all before it have arrived. Between nodes the receiver then *lends* credit, on which the next ones of that tag follow eagerly.
 //!
 //! A sender that cancels a message after its RTS *retracts* it, and the receiver's answer decides how the send ends:
 //!

@@ -199,7 +199,10 @@ impl Port {
     fn let_go_of_source(&mut self, transfer: Transfer) -> bool {
         let Some((memory, offset, header)) = self.unreleased.remove(&transfer.id) else { return false };
         let checksum = shoal_wire::checksum(&memory.read(offset, header.length()));
-        assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
+        assert!(
+            checksum == header.payload_checksum || header.is_guarded(),
+            "a payload has changed before its release"
+        );
         true
     }
 

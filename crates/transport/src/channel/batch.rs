@@ -7,13 +7,14 @@
 //! ```text
 //! bursts so far     this burst                     what leaves
 //! 1 1 1 1           a                              a, at once
-//! 3 3 3 3           a b c                          abc, inside the send of c
-//! 3 3 3 3           a b, and then a wait           ab, as the wait begins
-//! 3 3 3 3           a b, and then computing        ab, when the alarm rings
-//! 1 1 1 1           a b c, and then a wait         a, and then bc
+//! 4 4 4 4           a b c d                        abcd, inside the send of d
+//! 4 4 4 4           a b, and then a wait           ab, as the wait begins
+//! 4 4 4 4           a b, and then computing        ab, when the alarm rings
+//! 2 2 2 2           a b                            a, and then b
 //! ```
 //!
-//! So a program that repeats itself never waits for the alarm, and a lone message sets none.
+//! So a program that repeats itself never waits for the alarm. On a virtual machine, setting and clearing that costs as
+//! much as two writes, so nothing is held in bursts that would save no more.
 //!
 //! The answers to frames that were read together are held too, until the last of those has been handled.
 //! journal/batches.md has the measurements.
@@ -26,11 +27,46 @@ use shoal_wire::Header;
 
 use super::datagram::Cargo;
 use super::limits::{
-    BATCH_BYTES, BATCH_FRAMES, BURST_GAP, HELD_FRAME_BYTES, HOLD_TIME, LONGEST_HOLD, OPEN_BATCHES,
+    ALARM_MARGIN, BATCH_BYTES, BATCH_FRAMES, BURST_GAP, HELD_FRAME_BYTES, HOLD_TIME, LEAST_SAVED_WRITES,
+    LONGEST_HOLD, OPEN_BATCHES,
 };
 use super::record::Prefix;
 use super::{Channels, Route};
 use crate::link::{Clock, Link, Span};
+
+/// The sends that the process is starting in a row.
+#[derive(Default)]
+struct Burst {
+    number: u32,
+    /// Whether another call has come since its last send.
+    is_ended: bool,
+    /// When its last send returned, and the longest pause between two.
+    sent_at: Duration,
+    longest_gap: Duration,
+    /// How many of its frames were not their channel's first. Batches save as many writes.
+    repeats: u8,
+    /// A bit for each of the latest bursts, which is set if batches paid in it.
+    paid: u8,
+}
+
+impl Burst {
+    /// Takes note of a send that begins `now`, and may be the first of a new burst.
+    #[inline]
+    fn go_on(&mut self, now: Duration) {
+        let gap = now.saturating_sub(mem::replace(&mut self.sent_at, now));
+        if self.is_ended || gap > BURST_GAP {
+            let paid = self.paid << 1 | u8::from(mem::take(&mut self.repeats) >= LEAST_SAVED_WRITES);
+            *self = Self { number: self.number.wrapping_add(1), paid, sent_at: now, ..Self::default() };
+        } else {
+            self.longest_gap = self.longest_gap.max(gap);
+        }
+    }
+
+    #[inline]
+    fn is_worth_holding(&self) -> bool {
+        self.paid != 0 || self.repeats >= LEAST_SAVED_WRITES
+    }
+}
 
 /// How many frames a channel's latest bursts have had.
 pub(super) struct BurstHistory {
@@ -49,11 +85,12 @@ impl Default for BurstHistory {
 impl BurstHistory {
     /// Counts a frame, and returns whether it is likely to be the channel's last in this burst.
     #[inline]
-    fn count(&mut self, burst: u32) -> bool {
-        if mem::replace(&mut self.burst, burst) != burst && self.frames > 0 {
+    fn count(&mut self, burst: &mut Burst) -> bool {
+        if mem::replace(&mut self.burst, burst.number) != burst.number && self.frames > 0 {
             self.earlier.rotate_right(1);
             self.earlier[0] = mem::take(&mut self.frames);
         }
+        burst.repeats = burst.repeats.saturating_add((self.frames > 0).into());
         self.frames = self.frames.saturating_add(1);
         // An interrupt can end any burst early, so once is no habit.
         self.frames < u8::MAX && self.earlier.iter().filter(|&&frames| frames == self.frames).count() > 1
@@ -74,9 +111,8 @@ pub(super) struct Batches {
     open: Vec<Batch>,
     /// The emptied lists of records, which keep their memory.
     spare: Vec<Vec<Vec<u8>>>,
-    burst: u32,
-    /// When the burst's last send returned, and when the oldest frame was held.
-    sent_at: Duration,
+    burst: Burst,
+    /// When the oldest frame was held.
     held_at: Duration,
     /// When the held frames must leave, if a send has left any behind.
     pub due: Option<Duration>,
@@ -107,12 +143,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn send_soon(&mut self, route: Route, header: &Header, payload: Span) {
         let now = self.cx.clock.now();
-        let has_paused = now > self.batches.sent_at + BURST_GAP;
-        self.batches.burst = self.batches.burst.wrapping_add(has_paused.into());
-        self.batches.sent_at = now;
+        let burst = &mut self.batches.burst;
+        burst.go_on(now);
         let channel =
             self.channels.get_mut(&route).filter(|it| may_be_held(route, header) && it.is_welcomed());
-        let is_last = channel.map(|channel| channel.bursts.count(self.batches.burst));
+        let is_last = channel.map(|channel| channel.bursts.count(burst) || !burst.is_worth_holding());
         if self.batches.is_empty() {
             self.batches.held_at = now;
         }
@@ -120,25 +155,27 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Some(is_last) if !is_last || self.batches.place_of(route).is_some() => {
                 let is_full = self.hold(route, header, payload, is_last);
                 let is_late = now >= self.batches.held_at + LONGEST_HOLD;
-                if !(is_full || is_late || self.batches.open.iter().all(|batch| batch.is_whole)) {
-                    return self.put_off_alarm(now);
+                if is_full || is_late || self.batches.open.iter().all(|batch| batch.is_whole) {
+                    self.send_batches();
+                } else if !self.put_off_alarm(now, self.batches.burst.longest_gap + ALARM_MARGIN) {
+                    return;
                 }
-                self.send_batches();
             }
             _ => {
                 if !self.batches.is_empty() {
-                    self.put_off_alarm(now);
+                    self.put_off_alarm(now, BURST_GAP + ALARM_MARGIN);
                 }
                 self.send(route, header, payload);
             }
         }
-        self.batches.sent_at = self.cx.clock.now();
+        // A system call is no pause of the program's.
+        self.batches.burst.sent_at = self.cx.clock.now();
     }
 
     /// Ends the burst, and sends what it has held.
     #[inline]
     pub fn send_held(&mut self) {
-        self.batches.burst = self.batches.burst.wrapping_add(1);
+        self.batches.burst.is_ended = true;
         self.send_batches();
     }
 
@@ -169,13 +206,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
             || self.batches.open.len() >= OPEN_BATCHES
     }
 
-    /// Sees that the alarm rings within [`HOLD_TIME`], but not before the burst's next frame is due.
+    /// Sees that the alarm rings within [`HOLD_TIME`], but not within `margin`. Returns whether it had to be set.
     #[inline]
-    fn put_off_alarm(&mut self, now: Duration) {
-        if self.batches.due.is_none_or(|due| due < now + BURST_GAP) {
+    fn put_off_alarm(&mut self, now: Duration, margin: Duration) -> bool {
+        let is_near = self.batches.due.is_none_or(|due| due < now + margin);
+        if is_near {
             self.batches.due = Some(now + HOLD_TIME);
             self.set_alarm();
         }
+        is_near
     }
 
     #[inline]

@@ -299,9 +299,12 @@ pub const KEPT_BUFFERS: usize = 32;
 /// How much is read before the size of a frame is known.
 pub const READ_AHEAD_BYTES: usize = 64 << 10;
 
-/// The alarm for [held](super::batch) frames rings at most this long after the last send. With the time that a thread
-/// takes to wake, they are to leave within 50 us.
-pub const HOLD_TIME: Duration = Duration::from_micros(35);
+/// The alarm for [held](super::batch) frames rings at most this long after the last send.
+pub const HOLD_TIME: Duration = Duration::from_micros(48);
+/// It is put off once the burst's next send might come less than this before it.
+pub const ALARM_MARGIN: Duration = Duration::from_micros(4);
+/// Frames are held only if one of the latest bursts could have saved so many writes.
+pub const LEAST_SAVED_WRITES: u8 = 3;
 /// The longest pause between two sends of a burst. A write costs about as much.
 pub const BURST_GAP: Duration = Duration::from_micros(15);
 /// No frame is held for longer than this, however many sends follow it.

@@ -99,6 +99,12 @@ impl Kept {
     fn copy_payload(&mut self, store: &mut Store) -> Option<Transfer> {
         let (transfer, region) = *self.in_place.take()?;
         self.record = store.record(&self.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
+        if let Prefix { number, ack, flags, header, .. } = self.prefix()
+            && header.is_guarded()
+        {
+            let prefix = Prefix::new(number, ack, flags, header.summed_afresh(&self.record[PREFIX_BYTES..]));
+            self.record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
+        }
         Some(transfer)
     }
 

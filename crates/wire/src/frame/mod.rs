@@ -177,6 +177,17 @@ impl Header {
         Self { payload_checksum, ..changed }.with_checksum()
     }
 
+    /// Whether the frame is part of a message that has a [guard](crate::BufferGuard). Its receiver then finds out if the program
+    /// has changed the data, so a later copy of it only needs a [checksum of its own](Self::summed_afresh).
+    pub fn is_guarded(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { guard: Some(_), .. })))
+    }
+
+    /// The header for a copy of the payload, whatever that now holds.
+    pub fn summed_afresh(self, copy: &[u8]) -> Self {
+        Self { payload_checksum: checksum(copy), ..self }.with_checksum()
+    }
+
     /// The header as it leaves the node.
     pub fn with_checksum(self) -> Self {
         Self { header_checksum: checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]), ..self }

@@ -11,7 +11,7 @@ pub enum FromSender {
     Eager { number: u64, tag: Tag, credit_bytes: usize },
     /// Ready to send: the envelope of a message whose data waits for a CTS. `asked` is the pattern that it answers.
     Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
-    /// An RTS sent in order, whose head is the next frame.
+    /// An RTS sent in order, whose head is the next frame. A short synchronous message is its payload instead.
     RtsWithHead { number: u64, tag: Tag, bytes: usize },
     /// The first `HEAD_BYTES` of the message of an RTS, which its fragments then leave out.
     Head { number: u64 },
@@ -21,7 +21,7 @@ pub enum FromSender {
     Backlog { holding: bool, turn: u64 },
     /// A part of a message that has had its CTS.
     Fragment { number: u64, offset: usize, guard: Option<BufferGuard> },
-    /// Credit beyond an allowance that has been lowered.
+    /// Credit beyond an allowance that has been lowered, or the rest of a loan.
     Refund { bytes: usize },
     /// Let no receive have the message of an RTS, unless it has been matched.
     Retract { number: u64 },
@@ -47,6 +47,8 @@ pub enum FromReceiver {
     Claimed { number: u64 },
     /// Send the message of an RTS although no receive has matched it, if its send has completed. Credit rides on it.
     Prefetch { number: u64, credit_bytes: usize },
+    /// Send the next held messages with this tag eagerly, on `bytes` of credit that is only for them, and refund the rest.
+    Loan { tag: Tag, bytes: usize },
 }
 
 /// The kind of an eager frame.
@@ -106,6 +108,7 @@ impl FromReceiver {
             Self::Retracted { number } => (3, [number, 0, 0]),
             Self::Claimed { number } => (4, [number, 0, 0]),
             Self::Prefetch { number, credit_bytes } => (5, [number, credit_bytes as u64, 0]),
+            Self::Loan { tag, bytes } => (6, [tag, bytes as u64, 0]),
         }
     }
 
@@ -118,6 +121,7 @@ impl FromReceiver {
             3 => Self::Retracted { number: a },
             4 => Self::Claimed { number: a },
             5 => Self::Prefetch { number: a, credit_bytes: b as usize },
+            6 => Self::Loan { tag: a, bytes: b as usize },
             _ => return None,
         })
     }

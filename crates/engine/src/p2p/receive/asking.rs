@@ -60,7 +60,7 @@ impl<M: Clone> Incoming<M> {
             self.stuck.remove(source);
             self.asks.remove(source, [None, Some(Tag::MAX)]);
         } else if self.holders.insert(source) {
-            self.raise_allowance(worker, peer_table, source);
+            self.relieve_holder(worker, peer_table, source);
             // Its credit may have been deferred.
             self.free_credit(worker, peer_table, source, 0);
             if self.may_lack_credit(source) {

@@ -1,16 +1,18 @@
 //! Returning credit to senders, and granting them more from a reserve.
 //!
-//! In a large communicator the first allowance is small, but few members send much to any one. If many do, the reserve
+//! In a large communicator the first allowance is small, but few members send much to any one. Each of those gets what its
+//! messages are seen to need, so the reserve covers all the neighbours of a halo. If many send much, the reserve
 //! goes round: it is recalled from those that have run dry, and wildcards drain those that have it first.
 
 use shoal_plan::Rank;
-use shoal_wire::{Fabric, FromReceiver};
+use shoal_wire::{Fabric, Frame, FromReceiver, Tag};
 
 use super::{Inbox, Incoming, Pattern};
 use crate::base::limits::{
-    DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN,
-    SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, LEAST_RAISED_BYTES, MANY_HOLDERS,
+    MOST_ALLOWANCE_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
+use crate::p2p::eager_cost_bytes;
 use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Incoming<M> {
@@ -109,14 +111,44 @@ impl<M: Clone> Incoming<M> {
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 
-    pub(super) fn raise_allowance<F: Fabric<Region = M>>(
+    /// Lets the next messages of a sender come eagerly if they are like one of `bytes`. Credit takes an exchange to come back,
+    /// so that takes room for two.
+    pub(super) fn make_room_for<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        (source, bytes): (Rank, usize),
+        was_expected: bool,
+    ) {
+        self.raise_allowance(worker, peer_table, (source, 2 * eager_cost_bytes(bytes)), was_expected);
+    }
+
+    /// Raises the allowance of a sender that has run out of credit: step by step, unless it is one of a flood.
+    pub(super) fn relieve_holder<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         source: Rank,
     ) {
-        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.allowance_bytes(source));
-        if (1..=self.grantable_bytes()).contains(&more_bytes) {
+        let is_expected = self.expects(source);
+        let wanted_bytes = if is_expected && !self.unexpected.is_flooded() {
+            RAISED_ALLOWANCE_BYTES.min(2 * self.allowance_bytes(source))
+        } else {
+            RAISED_ALLOWANCE_BYTES
+        };
+        self.raise_allowance(worker, peer_table, (source, wanted_bytes), is_expected);
+    }
+
+    fn raise_allowance<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        (source, wanted_bytes): (Rank, usize),
+        is_expected: bool,
+    ) {
+        let wanted_bytes = wanted_bytes.clamp(LEAST_RAISED_BYTES, MOST_ALLOWANCE_BYTES);
+        let more_bytes = wanted_bytes.saturating_sub(self.allowance_bytes(source));
+        if (1..=self.grantable_bytes(is_expected)).contains(&more_bytes) {
             self.reserve_bytes -= more_bytes;
             self.raised.insert(source);
             let inbox = self.inbox(source);
@@ -131,23 +163,48 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    /// Raises the allowance of a sender that can do without, if that leaves enough of the reserve for others.
+    /// Raises the allowance of a sender that can do without, if that leaves enough of the reserve for others. Each of its
+    /// messages of `bytes` would otherwise make a frame of credit due.
     #[inline(never)]
     pub(super) fn raise_allowance_if_ample<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
-        source: Rank,
+        (source, bytes): (Rank, usize),
     ) {
-        if self.grantable_bytes() >= KEPT_RESERVE_BYTES + RAISED_ALLOWANCE_BYTES {
-            self.raise_allowance(worker, peer_table, source);
+        if self.grantable_bytes(true) >= KEPT_RESERVE_BYTES + RAISED_ALLOWANCE_BYTES {
+            let wanted_bytes = RAISED_ALLOWANCE_BYTES.min(8 * eager_cost_bytes(bytes));
+            self.raise_allowance(worker, peer_table, (source, wanted_bytes), true);
+        }
+    }
+
+    /// Lends credit for the messages with `tag` that a sender holds, one of which has had to be asked for. Each would
+    /// otherwise take two round trips. Like recalled credit, the loan goes back to the reserve as it is freed.
+    #[cold]
+    pub(super) fn lend<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+        tag: Tag,
+    ) {
+        let bytes = RAISED_ALLOWANCE_BYTES;
+        if self.grantable_bytes(false) >= KEPT_RESERVE_BYTES + bytes
+            && self.holders.contains(source)
+            && (self.inbox(source).recalled_bytes as usize) < bytes
+        {
+            self.reserve_bytes -= bytes;
+            self.inbox(source).recalled_bytes += bytes as u32;
+            peer_table.tell(worker, source, Frame::Receiver(FromReceiver::Loan { tag, bytes }));
         }
     }
 
     /// How much of the reserve may be granted now. In the largest communicators a flood takes most of what a rank may
-    /// hold. So there most of the reserve is granted only while the receiver keeps up, as it does with its neighbours.
-    fn grantable_bytes(&self) -> usize {
-        let is_behind = self.first_bytes < SPARING_ALLOWANCE_BYTES && self.unexpected.len() > 1;
+    /// hold. So there most of the reserve is granted only while the receiver keeps up: with all senders, or with the one
+    /// whose message `is_expected`.
+    fn grantable_bytes(&self, is_expected: bool) -> usize {
+        let keeps_up = self.unexpected.len() <= 1 || is_expected && !self.unexpected.is_flooded();
+        let is_behind = self.first_bytes < SPARING_ALLOWANCE_BYTES && !keeps_up;
         self.reserve_bytes.saturating_sub(if is_behind { SPARED_BYTES } else { 0 })
     }
 

@@ -34,7 +34,7 @@ use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
 use crate::base::limits::{
-    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, MOST_ALLOWANCE_BYTES,
     RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
 use crate::base::{Outcome, Request};
@@ -235,7 +235,7 @@ impl<M: Clone> Incoming<M> {
                     self.posted.remove(place);
                     // Each such message would otherwise make a frame of credit due.
                     if bytes > (self.first_bytes / 8).max(RIDDEN_BYTES) {
-                        self.raise_allowance_if_ample(worker, peer_table, source);
+                        self.raise_allowance_if_ample(worker, peer_table, (source, bytes));
                     }
                     self.free_credit(worker, peer_table, source, cost_bytes);
                     return false;
@@ -254,13 +254,23 @@ impl<M: Clone> Incoming<M> {
                 let is_unexpected =
                     self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
                 // With more credit the next such message would come eagerly, or with its head.
-                if bytes <= EAGER_BYTES || worker.is_remote(peer_table.group.process(source)) {
-                    self.raise_allowance(worker, peer_table, source);
+                let is_remote = worker.is_remote(peer_table.group.process(source));
+                if bytes <= EAGER_BYTES || is_remote {
+                    let eager_bytes = if bytes <= FAR_EAGER_BYTES { bytes } else { HEAD_BYTES };
+                    self.make_room_for(worker, peer_table, (source, eager_bytes), !is_unexpected);
+                }
+                if let Some(Some(tag)) = asked.filter(|_| is_remote && bytes <= EAGER_BYTES) {
+                    self.lend(worker, peer_table, source, tag);
                 }
                 if let Some(tag) = asked.filter(|&tag| self.posted.wants(source, tag)) {
                     self.ask_holders(worker, peer_table, Pattern { source: Some(source), tag });
                 }
                 return is_unexpected;
+            }
+            FromSender::RtsWithHead { number, tag, bytes: whole_bytes } if whole_bytes == bytes => {
+                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
+                let data = Data::Begun(Some(payload));
+                return self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
             }
             FromSender::RtsWithHead { number, tag, bytes } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
@@ -270,7 +280,7 @@ impl<M: Clone> Incoming<M> {
                     Arrival { number, envelope, data: Data::Begun(None), cost_bytes },
                 );
                 if bytes <= FAR_EAGER_BYTES {
-                    self.raise_allowance(worker, peer_table, source);
+                    self.make_room_for(worker, peer_table, (source, bytes), !is_unexpected);
                 }
                 return is_unexpected;
             }
@@ -289,7 +299,7 @@ impl<M: Clone> Incoming<M> {
                 Payload { at: payload, bytes, checksum },
             ),
             FromSender::Refund { bytes } => {
-                self.free_credit(worker, peer_table, source, bytes.min(RAISED_ALLOWANCE_BYTES))
+                self.free_credit(worker, peer_table, source, bytes.min(MOST_ALLOWANCE_BYTES))
             }
             FromSender::Retract { number } => self.answer_retraction(worker, peer_table, (source, number)),
             FromSender::Cancelled { number } => self.forget(worker, peer_table, (source, number)),

@@ -189,7 +189,9 @@ impl<M: Clone> UnexpectedStore<M> {
                 Unexpected::Announced { tag, bytes, cost_bytes: cost_bytes as u16 }
             }
             (Data::AtSender(exposed_buffer), _) => other(Data::AtSender(exposed_buffer)),
-            (Data::Begun(head), _) => other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES)))),
+            (Data::Begun(head), _) => {
+                other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES.min(bytes)))))
+            }
         };
         if let Some(by_tag) = self.by_tag.get_mut() {
             by_tag.insert(unexpected.tagged((source, number)));

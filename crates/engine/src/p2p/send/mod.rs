@@ -2,6 +2,7 @@
 //! [rendezvous](super::rendezvous).
 
 mod accounts;
+mod loan;
 mod trade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -187,7 +188,9 @@ impl<M: Clone> Outbox<M> {
                 return None;
             }
         }
-        if bytes > HEAD_BYTES
+        if self.may_enclose_data(worker, &message) {
+            self.rts_with_data(worker, peer_table, message);
+        } else if bytes > HEAD_BYTES
             && message.is_remote
             && would_idle(worker)
             && self.can_send_head(peer_table.frame_bytes(worker, self.to))
@@ -257,6 +260,29 @@ impl<M: Clone> Outbox<M> {
             && self.send_whole(worker, peer_table, number, tag, &copy, |_| 0);
         worker.recycle(copy);
         has_left
+    }
+
+    /// Whether a synchronous message is short enough to go with its RTS, so that only its sender waits for the CTS.
+    fn may_enclose_data<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, message: &Message<M>) -> bool {
+        let bytes = message.data.bytes;
+        message.mode == SendMode::Synchronous
+            && message.is_remote
+            && (1..=SHORT_RENDEZVOUS_BYTES.min(self.eager_bytes)).contains(&bytes)
+            && eager_cost_bytes(bytes) <= self.credit_bytes.min(self.allowance_bytes / 2)
+            && message.guard.is_none_or(|guard| guard == guard_of(&mut worker.fabric, &message.data))
+    }
+
+    fn rts_with_data<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        message: Message<M>,
+    ) {
+        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
+        self.credit_bytes -= eager_cost_bytes(bytes);
+        let frame = Frame::Sender(FromSender::RtsWithHead { number, tag, bytes });
+        peer_table.send(worker, self.to, Lane::Small, frame, At(&message.data.memory, 0), bytes);
+        self.announced.insert(number, Message { head_bytes: bytes, ..message });
     }
 
     /// Whether a head may follow the RTS. Behind other long messages the link is busy anyway, and heads would only
@@ -460,9 +486,24 @@ impl<M: Clone> Outbox<M> {
         peer_table.tell(worker, self.to, Frame::Sender(backlog));
     }
 
-    /// Sends one fragment of the first message that has had its CTS, if the link has room.
+    /// Ends the sends whose fragments have all left. One whose buffer the transport may need again would have to be copied,
+    /// so it lingers for the acknowledgement if the rank `is_receiving`, and would wait anyway.
+    fn end_streamed<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, is_receiving: bool) -> bool {
+        let before = self.cleared.len();
+        while let Some((message, rest)) = self.cleared.front()
+            && rest.is_empty()
+            && !(is_receiving && worker.in_place.holds(message.request))
+        {
+            let (message, _) = self.cleared.pop_front().expect("it is there");
+            message.end(worker, Ok(Outcome::Done));
+        }
+        self.cleared.len() < before
+    }
+
+    /// Sends one fragment of the first message that has had its CTS and has any left, if the link has room.
     fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
-        let Some((message, rest)) = self.cleared.front_mut() else { return false };
+        let next = self.cleared.partition_point(|(_, rest)| rest.is_empty());
+        let Some((message, rest)) = self.cleared.get_mut(next) else { return false };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
         }
@@ -481,11 +522,6 @@ impl<M: Clone> Outbox<M> {
             Payload { at: fragment, bytes, checksum: None },
         );
         rest.start += bytes;
-        if rest.start == rest.end
-            && let Some((message, _)) = self.cleared.pop_front()
-        {
-            message.end(worker, Ok(Outcome::Done));
-        }
         true
     }
 }
@@ -588,6 +624,7 @@ impl<M: Clone> Outgoing<M> {
                 self.add_credit(worker, peer_table, from, bytes);
             }
             FromReceiver::Ask { tag } => outbox.answer(worker, peer_table, tag),
+            FromReceiver::Loan { tag, bytes } => outbox.spend_loan(worker, peer_table, tag, bytes),
             // A send that has failed meanwhile was not told that it is cancelled.
             FromReceiver::Retracted { number } if !outbox.announced.contains_key(&number) => {}
             FromReceiver::Retracted { number } => {
@@ -654,6 +691,16 @@ impl<M: Clone> Outgoing<M> {
         }
     }
 
+    /// Guards a send that has only been announced, if that.
+    pub fn set_guard(&mut self, requests: &Requests, request: Request, guard: BufferGuard) {
+        let (to, number) = requests.message_of(request);
+        let Some(Outbox { held, announced, .. }) = self.outboxes.get_mut(&to) else { return };
+        let found = announced.get_mut(&number).or_else(|| held.get_mut(&number));
+        if let Some(message) = found.filter(|message| message.request == request) {
+            message.guard = Some(guard);
+        }
+    }
+
     pub fn is_streaming(&self) -> bool {
         !self.streaming.is_empty()
     }
@@ -662,11 +709,12 @@ impl<M: Clone> Outgoing<M> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
+        is_receiving: bool,
     ) -> bool {
         let mut moved = false;
         self.streaming.retain(|to| {
             self.outboxes.get_mut(to).is_some_and(|outbox| {
-                moved |= outbox.stream(worker, peer_table);
+                moved |= outbox.stream(worker, peer_table) | outbox.end_streamed(worker, is_receiving);
                 !outbox.cleared.is_empty()
             })
         });

@@ -1,7 +1,7 @@
 //! Batches of short messages, and passes that are cut short.
 
 use super::*;
-use crate::channel::limits::{BATCH_FRAMES, BURST_GAP, HELD_FRAME_BYTES};
+use crate::channel::limits::{BATCH_FRAMES, BURST_GAP, HELD_FRAME_BYTES, LEAST_SAVED_WRITES};
 
 const fn to(peer: Process) -> Route {
     Route { peer, lane: Lane::Small }
@@ -48,7 +48,7 @@ fn a_lone_message_leaves_at_once_even_between_long_bursts() {
     let mut job = Job::connected_pair(0);
     for _ in 0..20 {
         assert_eq!(job.burst([1]), [0]);
-        assert!(job.burst([1; 8]).len() <= 2);
+        assert!(job.burst([1; 8]).len() <= 1 + usize::from(LEAST_SAVED_WRITES));
     }
 }
 
@@ -78,7 +78,15 @@ fn held_messages_leave_within_50_us_while_their_sender_computes() {
 #[test]
 fn a_long_burst_takes_few_writes() {
     let mut job = Job::connected_pair(0);
-    assert_eq!(job.burst([1; 1 + 3 * BATCH_FRAMES as usize]).len(), 4);
+    let first = usize::from(LEAST_SAVED_WRITES);
+    assert_eq!(job.burst(vec![1; first + 3 * BATCH_FRAMES as usize]).len(), first + 3);
+}
+
+#[test]
+fn a_burst_that_would_save_only_a_write_or_two_sets_no_alarm() {
+    let mut job = Job::new(3, Weather::FINE, 0);
+    (0..12).for_each(|_| drop(job.burst([1, 1, 2, 2])));
+    assert_eq!(job.burst([1, 1, 2, 2]), [0, 1, 2, 3]);
 }
 
 #[test]
