@@ -56,7 +56,7 @@ pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 /// How many of the latest receives are searched for one from the other rank of a trade.
 pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
-pub(crate) const FAR_EAGER_BYTES: usize = 4 * EAGER_BYTES;
+pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// The most passes that the start of a longer one makes. Each sends a fragment, so a huge message is still left to overlap.
 pub(crate) const STARTING_PASSES: usize = 32;
 /// An allowance is raised to save frames of credit only if this much of the reserve is left for others.
@@ -72,14 +72,12 @@ pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
 pub const UNEXPECTED_BYTES: usize = table(4 << 20, 2 << 10);
 /// The least and the most credit that a sender starts with.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
-/// The most that an allowance is raised to: two of the longest eager messages.
-pub(crate) const MOST_ALLOWANCE_BYTES: usize =
-    table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
-/// The least that one is raised to. The reserve holds so many for 256 neighbours.
-pub(crate) const LEAST_RAISED_BYTES: usize = table(16 << 10, 2 * ENVELOPE_BYTES);
-/// What a sender of a flood gets while the reserve lasts, and what is lent for messages that are wanted out of order.
+/// The most that a busy sender's allowance is raised to, while the reserve lasts: two of the longest eager messages. As
+/// much is lent for messages that are wanted out of order.
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
-    table(4 * EAGER_BYTES + 2 * ENVELOPE_BYTES, 4 * ENVELOPE_BYTES);
+    table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
+/// The least that one is raised to. The reserve holds so much for 256 neighbours.
+pub(crate) const LEAST_RAISED_BYTES: usize = table(16 << 10, 2 * ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps [`SPARED_BYTES`] of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;

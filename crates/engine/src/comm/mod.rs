@@ -51,7 +51,7 @@ use self::stalled_waits::Watch;
 pub(crate) use self::window::{OriginSide, Polling, Window, empty};
 pub use self::window::{Sequel, Server, WindowStatus, WindowUse};
 use crate::base::Request;
-use crate::base::limits::MOST_ALLOWANCE_BYTES;
+use crate::base::limits::RAISED_ALLOWANCE_BYTES;
 use crate::coll::{Collectives, Envelope, Invocation, SEGMENT_BYTES};
 use crate::p2p::{Incoming, Outgoing};
 use crate::worker::{Guarding, Landing, Payload, PeerTable, Worker};
@@ -303,7 +303,7 @@ impl<F: Fabric> Comm<F> {
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })
                 if self.state == CommState::Retired =>
             {
-                let bytes = MOST_ALLOWANCE_BYTES.saturating_sub(allowance_bytes);
+                let bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(allowance_bytes);
                 self.peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
             }
             Frame::Sender(FromSender::Retract { number }) if self.state == CommState::Retired => {

@@ -116,6 +116,8 @@ pub(super) struct Batches {
     held_at: Duration,
     /// When the held frames must leave, if a send has left any behind.
     pub due: Option<Duration>,
+    /// How long setting the alarm for that has lately taken.
+    setting_time: Duration,
     /// Whether an arrival is being handled.
     pub is_answering: bool,
 }
@@ -211,8 +213,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn put_off_alarm(&mut self, now: Duration, margin: Duration) -> bool {
         let is_near = self.batches.due.is_none_or(|due| due < now + margin);
         if is_near {
-            self.batches.due = Some(now + HOLD_TIME);
+            // The program cannot compute until the system call has returned.
+            self.batches.due = Some(now + self.batches.setting_time + HOLD_TIME);
             self.set_alarm();
+            let time = self.cx.clock.now().saturating_sub(now);
+            self.batches.setting_time = time.min(self.batches.setting_time + ALARM_MARGIN).min(BURST_GAP);
         }
         is_near
     }

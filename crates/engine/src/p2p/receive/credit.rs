@@ -10,7 +10,7 @@ use shoal_wire::{Fabric, Frame, FromReceiver, Tag};
 use super::{Inbox, Incoming, Pattern};
 use crate::base::limits::{
     DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, LEAST_RAISED_BYTES, MANY_HOLDERS,
-    MOST_ALLOWANCE_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+    RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
 use crate::p2p::eager_cost_bytes;
 use crate::worker::{PeerTable, Worker};
@@ -132,7 +132,7 @@ impl<M: Clone> Incoming<M> {
     ) {
         let is_expected = self.expects(source);
         let wanted_bytes = if is_expected && !self.unexpected.is_flooded() {
-            RAISED_ALLOWANCE_BYTES.min(2 * self.allowance_bytes(source))
+            2 * self.allowance_bytes(source)
         } else {
             RAISED_ALLOWANCE_BYTES
         };
@@ -146,7 +146,7 @@ impl<M: Clone> Incoming<M> {
         (source, wanted_bytes): (Rank, usize),
         is_expected: bool,
     ) {
-        let wanted_bytes = wanted_bytes.clamp(LEAST_RAISED_BYTES, MOST_ALLOWANCE_BYTES);
+        let wanted_bytes = wanted_bytes.clamp(LEAST_RAISED_BYTES, RAISED_ALLOWANCE_BYTES);
         let more_bytes = wanted_bytes.saturating_sub(self.allowance_bytes(source));
         if (1..=self.grantable_bytes(is_expected)).contains(&more_bytes) {
             self.reserve_bytes -= more_bytes;
@@ -173,8 +173,7 @@ impl<M: Clone> Incoming<M> {
         (source, bytes): (Rank, usize),
     ) {
         if self.grantable_bytes(true) >= KEPT_RESERVE_BYTES + RAISED_ALLOWANCE_BYTES {
-            let wanted_bytes = RAISED_ALLOWANCE_BYTES.min(8 * eager_cost_bytes(bytes));
-            self.raise_allowance(worker, peer_table, (source, wanted_bytes), true);
+            self.raise_allowance(worker, peer_table, (source, 8 * eager_cost_bytes(bytes)), true);
         }
     }
 

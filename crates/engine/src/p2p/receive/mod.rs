@@ -34,7 +34,7 @@ use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
 use crate::base::limits::{
-    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, MOST_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
     RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
 use crate::base::{Outcome, Request};
@@ -299,7 +299,7 @@ impl<M: Clone> Incoming<M> {
                 Payload { at: payload, bytes, checksum },
             ),
             FromSender::Refund { bytes } => {
-                self.free_credit(worker, peer_table, source, bytes.min(MOST_ALLOWANCE_BYTES))
+                self.free_credit(worker, peer_table, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
             FromSender::Retract { number } => self.answer_retraction(worker, peer_table, (source, number)),
             FromSender::Cancelled { number } => self.forget(worker, peer_table, (source, number)),

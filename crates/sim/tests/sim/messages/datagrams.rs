@@ -83,7 +83,7 @@ fn a_halo_of_eight_fields_takes_one_packet_each_way() {
     let before = simulation.packets().sent;
     run_to(&mut simulation, &rounds, 1020);
     let packets = simulation.packets().sent - before;
-    assert!(packets < 2 * 1000 + 50, "1,000 exchanges took {packets} packets");
+    assert!(packets < 2 * 1000 + 100, "1,000 exchanges took {packets} packets");
 }
 
 #[test]

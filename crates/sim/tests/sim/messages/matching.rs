@@ -141,6 +141,9 @@ fn partitioned_messages_match_by_all_the_bits_of_their_tags() {
     Simulation::new(&Setup::new(&Layout::block(&[2]), 0), program).run(LIMIT);
 }
 
+/// A synchronous message of this size is too long to travel with its envelope.
+const OFFERED_BYTES: usize = 4097;
+
 /// Rank 0 offers one message, sends a whole one with another tag, and is stopped. Rank 1 then matches them in order with
 /// the given tags, each by a receive or by a matched probe. Returns whether it gets the second.
 fn second_message_passes_a_lost_one(receives: [(Option<Tag>, bool); 2]) -> bool {
@@ -148,7 +151,7 @@ fn second_message_passes_a_lost_one(receives: [(Option<Tag>, bool); 2]) -> bool 
     let program = async |caller: Caller| {
         let world = caller.world().await;
         if caller.me() == 0 {
-            let first = caller.send(world, 1, 1, vec![1], SendMode::Synchronous);
+            let first = caller.send(world, 1, 1, vec![1; OFFERED_BYTES], SendMode::Synchronous);
             caller.finish(caller.send(world, 1, 2, vec![2], SendMode::Standard)).await.unwrap();
             let _ = caller.finish(first).await;
         } else {
@@ -158,7 +161,7 @@ fn second_message_passes_a_lost_one(receives: [(Option<Tag>, bool); 2]) -> bool 
             for (tag, is_probed) in receives {
                 pending.push(match is_probed {
                     true => caller.claim(world, Some(0), tag).await.unwrap(),
-                    false => caller.receive(world, Some(0), tag, 1),
+                    false => caller.receive(world, Some(0), tag, OFFERED_BYTES),
                 });
             }
             let second = caller.finish(pending.remove(1)).await;
@@ -194,8 +197,8 @@ fn claimed_messages_complete_in_their_order_whichever_is_received_first() {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         if caller.me() == 0 {
-            let sends =
-                [LONG, 1].map(|bytes| caller.send(world, 1, 0, vec![7; bytes], SendMode::Synchronous));
+            let sends = [LONG, OFFERED_BYTES]
+                .map(|bytes| caller.send(world, 1, 0, vec![7; bytes], SendMode::Synchronous));
             for send in sends {
                 caller.finish(send).await.unwrap();
             }
@@ -205,7 +208,7 @@ fn claimed_messages_complete_in_their_order_whichever_is_received_first() {
                 caller.wait(|engine| engine.probe(world, Some(0), Some(0)).unwrap()).await;
                 claims.push(caller.with(|engine| engine.claim(world, Some(0), Some(0))));
             }
-            let spaces = [LONG, 1].map(|bytes| buffer(vec![0; bytes]));
+            let spaces = [LONG, OFFERED_BYTES].map(|bytes| buffer(vec![0; bytes]));
             let [second, first] = [1, 0].map(|it| {
                 caller.with(|engine| engine.receive_claimed(world, claims[it], spaces[it].clone()))
             });

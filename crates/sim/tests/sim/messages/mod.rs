@@ -1,6 +1,7 @@
 //! Matching, order, and the end of a wait for a message.
 
 mod cancelling;
+mod credit;
 mod datagrams;
 mod deadlines;
 mod deadlocks;
