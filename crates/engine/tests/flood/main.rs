@@ -242,3 +242,35 @@ fn credit_that_was_recalled_while_it_was_due_is_not_paid_for_ever() {
     flood.send_from(501, &[1; 2], 8);
     assert!((0..1000).any(|_| !flood.carry_one_back()), "the receiver never stops sending");
 }
+
+/// A cell of a grid in three dimensions has 6 neighbours across its faces, and 20 across its edges and corners.
+#[test]
+fn all_26_neighbours_come_to_send_a_halo_of_8_fields_eagerly() {
+    const FIELDS: usize = 8;
+    let (mut flood, mut announced) = (Flood::new(), 0);
+    let messages = (1..=26).flat_map(|it| [(100 * it, if it <= 6 { 8192 } else { 512 }); FIELDS]);
+    for _ in 0..10 {
+        let post = |(sender, bytes)| {
+            flood.engines[0].receive(
+                WORLD,
+                Some(sender),
+                Some(1),
+                Buffer { memory: memory(vec![0; bytes]), bytes },
+            )
+        };
+        let receives = Vec::from_iter(messages.clone().map(post));
+        announced = 0;
+        for (sender, bytes) in messages.clone() {
+            let data = Buffer { memory: memory(vec![0; bytes]), bytes };
+            if !flood.engines[sender].try_send(WORLD, 0, 1, &data) {
+                let send = flood.engines[sender].send(WORLD, 0, 1, data, SendMode::Standard);
+                flood.engines[sender].detach(send);
+                announced += 1;
+            }
+            flood.carry_from(sender);
+        }
+        while flood.carry_one_back() {}
+        assert!(receives.into_iter().all(|receive| flood.engines[0].take(receive).is_some()));
+    }
+    assert_eq!(announced, 0);
+}

@@ -1,5 +1,7 @@
 //! Sends in place and posted receives. The members overwrite every buffer as soon as they have it back.
 
+use shoal_wire::{BufferGuard, Frame, FromSender};
+
 use super::*;
 
 const BYTES: usize = 100_000;
@@ -42,6 +44,22 @@ fn a_payload_is_read_straight_into_its_posted_buffer_and_outlives_a_cancel_half_
     job.deliver_within(ms(100));
     job.members[1].assert_returned_buffers_are_untouched();
     assert!(job.world().written_bytes < written_bytes + BYTES, "the frame was sent again");
+}
+
+/// Its receiver's guard finds the change. With the old checksum the frame could never arrive, and the link would be called broken.
+#[test]
+fn a_guarded_fragment_whose_source_has_changed_can_still_be_sent_again() {
+    let mut job = Job::connected_pair(0);
+    let (region, transfer) = (&Region::zeroed(BYTES), Transfer { peer: 1, lane: Lane::Small, id: [0, 1] });
+    let fragment =
+        Frame::Sender(FromSender::Fragment { number: 0, offset: 0, guard: Some(BufferGuard::MIN) });
+    let header = Header::new(CommId::WORLD, fragment, BYTES, 0).summed_afresh(&[0; BYTES]);
+    assert!(job.members[0].channels.send_in_place(transfer, &header, At(region, 0), At(region, 0)));
+    job.members[0].held.push((transfer, region.clone()));
+    job.in_flight += 1;
+    job.world().reset(0);
+    region.write(0, &pattern(1, BYTES));
+    job.deliver_within(ms(1000));
 }
 
 /// As when a program gives two receives one buffer.
