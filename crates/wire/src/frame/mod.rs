@@ -272,6 +272,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 31);
+        assert_eq!(known, 32);
     }
 }

@@ -90,9 +90,8 @@ fn damage_is_an_error_in_time_though_its_sender_pauses() {
     assert!(is_in_time && late.is_empty(), "the pause put off the error: {is_in_time}, {late:?}");
 }
 
-/// A known issue: see journal/bugs/oracle-misses-a-late-relay.md. Once it is mended, expect no panic.
+/// The oracle once misjudged this seed, whose frames have since changed. See journal/bugs/oracle-misses-a-late-relay.md.
 #[test]
-#[should_panic(expected = "after it was due")]
 fn an_error_is_in_time_though_a_relay_comes_and_goes() {
     all_pass(5_500_930_068_489, 1);
 }
