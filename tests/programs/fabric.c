@@ -83,6 +83,19 @@ static void main_job(void) {
         fprintf(stderr, "digest %016llx\n", (unsigned long long)digest);
 }
 
+/* Checked transposes of `argument` bytes a pair, with a step after each. */
+static void transposes(void) {
+    for (int number = 0; number < CALM_LEGS; number++) {
+        attempt((Trial){.collective = ALLTOALL, .comm = WORLD, .bytes = argument, .seed = number});
+        attempt((Trial){.collective = ALLREDUCE, .comm = WORLD, .bytes = sizeof(double), .seed = number});
+    }
+}
+
+/* Prints the variables of libfabric and its libraries that a child inherits. */
+static void variables(void) {
+    CHECK(system("env | grep -E '^(FI|RDMAV|HFI|IPATH)_' >&2; true") == 0, "no shell");
+}
+
 static void poison(Leg *leg) {
     fill(leg->transpose.input, leg->transpose.input_bytes, POISON);
     fill(leg->transpose.output, leg->transpose.output_bytes, POISON);
@@ -251,6 +264,7 @@ int main(int argc, char **argv) {
     for (int number = 1; number <= SIGSYS; number++)
         sigaction(number, NULL, &actions_before[number]);
     const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),
-                          CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files), CASE(one_halo), CASE(high_connections)};
+                          CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files), CASE(one_halo), CASE(high_connections),
+                          CASE(transposes),       CASE(variables)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

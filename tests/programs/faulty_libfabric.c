@@ -1,22 +1,9 @@
 /* For LD_PRELOAD: gives the real libfabric the flaw that FLAW names, as an untried provider might have it. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <rdma/fi_endpoint.h>
-#include <rdma/fi_tagged.h>
+#include "libfabric_shim.h"
+
 #include <signal.h>
-#include <stdbool.h>
-#include <stdlib.h>
-#include <string.h>
 #include <sys/eventfd.h>
 #include <time.h>
-#include <unistd.h>
-
-/* Points an object at a copy of one of its tables, in which one function is replaced. */
-#define PATCH(table, member, name)                                                                                     \
-    do {                                                                                                               \
-        static __typeof__(*(table)) copy;                                                                              \
-        copy = *(table), real_##name = copy.member, copy.member = name, (table) = &copy;                               \
-    } while (0)
 
 static bool has(const char *flaw) {
     return !strcmp(getenv("FLAW"), flaw);
@@ -34,21 +21,21 @@ static bool is_due_to_spin;
 static __typeof__(fi_tsend) *real_send_tagged;
 static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, void *descriptor, fi_addr_t to,
                            uint64_t tag, void *context) {
-    /* A process's first two addresses are its own. */
+    /* A process's first address is its own. */
     bool is_damaged = (has("damages_middling_messages") && bytes > 500 && bytes < 1000) ||
-                      (has("damages_messages_to_others") && to > 1);
-    if (has("crashes_between_nodes") && to > 1)
+                      (has("damages_messages_to_others") && to > 0);
+    if (has("crashes_between_nodes") && to > 0)
         abort();
-    is_due_to_spin |= strstr(getenv("FLAW"), "spins") && to > 1 && !strcmp(getenv("PMI_RANK"), "1");
+    is_due_to_spin |= strstr(getenv("FLAW"), "spins") && to > 0 && !strcmp(getenv("PMI_RANK"), "1");
     while (is_due_to_spin && has("spins_in_a_send"))
         continue;
     static int sends;
-    if (has("is_interrupted") && to > 1 && gettid() == getpid() && !strcmp(getenv("PMI_RANK"), "1") && ++sends == 10)
+    if (has("is_interrupted") && to > 0 && gettid() == getpid() && !strcmp(getenv("PMI_RANK"), "1") && ++sends == 10)
         signal(SIGUSR1, compute_for_4_s), raise(SIGUSR1);
     if (is_damaged)
         ((char *)data)[bytes - 1] ^= 1;
     /* Even on a busy machine, the receiver of a check's last message is asleep by then. */
-    if (has("wakes_nobody") && to > 1 && bytes == 8)
+    if (has("wakes_nobody") && to > 0 && bytes == 8)
         usleep(500000);
     return real_send_tagged(ep, data, bytes, descriptor, to, tag, context);
 }

@@ -12,6 +12,6 @@ int main(void) {
     setenv("TIDE", text, 1);
     char *volatile *list = environ, *first = list[0];
     MPI_Init(NULL, NULL);
-    int is_right = list[0] == first && getenv("TIDE") && getenv("FI_UNIVERSE_SIZE") && !setenv("EBB", "1", 1);
+    int is_right = list[0] == first && getenv("TIDE") && !getenv("FI_UNIVERSE_SIZE") && !setenv("EBB", "1", 1);
     return MPI_Finalize() || !is_right;
 }

@@ -45,9 +45,9 @@ pub use crate::error::{Error, Result};
 
 /// The sockets on which processes listen, for the launcher and its tools.
 pub mod net {
-    pub use shoal_transport::net::{Endpoint, Losses, SocketOptions, accept_queues, listeners};
+    pub use shoal_transport::net::{Carrier, Endpoint, Losses, SocketOptions, accept_queues, listeners};
     pub(crate) use shoal_transport::net::{Network, NetworkSetup};
-    pub use shoal_transport::ofi::{Device, Unavailable};
+    pub use shoal_transport::ofi::{Adapter, Device, Unavailable, Wish, adapters};
 }
 
 /// A message's tag, below 2³¹.

@@ -4,12 +4,11 @@
 
 use std::error::Error;
 use std::io::{self, Read, Write};
-use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs};
 
-use shoal_transport::ofi::Device;
+use shoal_transport::ofi::{Device, Wish};
 
 const PEERS: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -17,15 +16,15 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
 fn open() -> Outcome<Device> {
-    Ok(Device::open(None, Ipv4Addr::UNSPECIFIED.into())?)
+    Ok(Device::open(Wish::default())?)
 }
 
 fn trade(device: Device, mut from_peer: impl Read, mut to_peer: impl Write) -> Outcome<Device> {
-    let mut names = device.names();
-    to_peer.write_all(&names)?;
+    let mut name = device.name();
+    to_peer.write_all(&name)?;
     to_peer.flush()?;
-    from_peer.read_exact(&mut names)?;
-    Ok(device.check(&[names], TIMEOUT)?)
+    from_peer.read_exact(&mut name)?;
+    Ok(device.check(&[name], TIMEOUT)?)
 }
 
 fn be_the_peers() -> Outcome<()> {

@@ -189,7 +189,19 @@ pub trait Link {
     /// Keeps a stream that has just opened on TCP.
     fn decline_rdma(&mut self, _stream: &mut Self::Stream) {}
     /// Says that a peer has failed, so that transfers with it may never end.
-    fn note_lost_peer(&mut self) {}
+    fn note_lost_peer(&mut self, _peer: Process) {}
+    /// How many of its streams' bytes it has sent by RDMA.
+    fn rdma_bytes(&self) -> u64 {
+        0
+    }
+    /// The last complaint of what carries RDMA, for the user.
+    fn rdma_error(&self) -> Option<String> {
+        None
+    }
+    /// Whether a thread that sleeps on the link's descriptors wakes as soon as bytes come.
+    fn can_wake(&self) -> bool {
+        true
+    }
     /// Whether bulk data that it has taken may get no further unless it is polled.
     fn is_sending(&self) -> bool {
         false

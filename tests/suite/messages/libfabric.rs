@@ -227,8 +227,10 @@ fn a_job_fails_if_it_has_replaced_a_descriptor_of_the_providers() {
 
 #[test]
 fn the_providers_sockets_stay_within_the_limit_on_files() {
-    let run = passes_without_tcp(fabric("spare_files", "ofi:tcp").layout("1,30").open_files(128));
-    assert!(!run.stderr.contains("shoal:"), "{run}");
+    let run = fabric("spare_files", "ofi:tcp").layout("1,30").open_files(128).run();
+    run.assert_passed();
+    let lines = Vec::from_iter(run.stderr.lines().filter(|it| it.starts_with("shoal:")));
+    assert_eq!(lines, ["shoal: process 0 has room for only 4 peers on libfabric, so further ones get TCP"]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod long {
     mod buffer_guards;
     mod cancelled_threads;
     mod libfabric;
+    mod providers;
     mod requests;
     mod requests_at_disconnect;
     mod requests_at_exit;

@@ -28,3 +28,10 @@ pub const BAR_COLUMNS: usize = 24;
 
 /// How long the launcher and the terminal are given to draw the bar, before anything is timed.
 pub const DRAWING_TIME: Duration = Duration::from_millis(5);
+
+/// The messages with which the link is timed.
+pub const LINK_MESSAGE_BYTES: [usize; 4] = [8, 4 << 10, 64 << 10, 1 << 20];
+
+/// A batch of their round trips has at most so many, and so many bytes each way.
+pub const LINK_TRIPS: usize = 500;
+pub const LINK_BATCH_BYTES: usize = 16 << 20;

@@ -2,6 +2,7 @@
 
 mod contest;
 mod limits;
+mod link;
 mod main_job;
 mod plot;
 mod progress;
@@ -64,6 +65,8 @@ pub struct Options {
 enum Part {
     /// An 8-byte allreduce alone, a transpose alone, and the allreduce during the transpose
     Main,
+    /// Messages between the first two nodes: their time, the link's rate, and whether RDMA carries them
+    Link,
     /// The six collectives, at several sizes
     Sweep,
     /// Every candidate for each call of the sweep, against its prediction and against the model's choice
@@ -80,7 +83,7 @@ struct Section {
 /// Returns the exit status.
 pub fn bench(options: Options) -> Result<u8> {
     ensure!(options.plot.is_none() || options.parts.contains(&Part::Sweep), "--plot needs the part `sweep`");
-    if ["PMI_FD", "PMI_PORT"].iter().all(|name| env::var_os(name).is_none()) {
+    if ["PMI_FD", "PMI_PORT", "PMIX_NAMESPACE"].iter().all(|name| env::var_os(name).is_none()) {
         let mut command: Vec<_> =
             [env::current_exe()?.into()].into_iter().chain(env::args_os().skip(1)).collect();
         // The ranks write to pipes, and cannot tell.
@@ -109,18 +112,21 @@ fn measure(job: &shoal::Job, options: &Options) -> Result<Option<Plot>> {
     let (layout, machine) = (job.layout(), print::machine(&job.machine()));
     let mut report = json!({ "ranks": layout.size(), "nodes": layout.nodes() });
     say(false, &format!("{}\n{}", print::pairs(&report), print::pairs(&machine)))?;
-    report["machine"] = machine;
+    say(false, &format!("transport: {}", job.transport()))?;
+    (report["machine"], report["transport"]) = (machine, job.transport().into());
     let (steps, rounds) = (options.steps as usize, options.rounds as usize);
     let mut plot = None;
     for part in &options.parts {
         let name = match part {
             Part::Main => "main",
+            Part::Link => "link",
             Part::Sweep => "sweep",
             Part::Algorithms => "algorithms",
         };
         let progress = Progress { is_shown: options.live && job.world().rank() == 0, part: name };
         let section = match part {
             Part::Main => main_job::measure(&job.world(), steps, options.transpose, rounds, progress),
+            Part::Link => link::measure(job, rounds, progress),
             Part::Sweep => sweep::measure(job, rounds, progress),
             Part::Algorithms => contest::measure(job, rounds, progress),
         };

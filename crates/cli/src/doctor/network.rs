@@ -11,7 +11,7 @@ use shoal::init::settings::{Settings, Transport};
 use shoal::init::{
     Attempt, StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces,
 };
-use shoal::net::{Endpoint, SocketOptions, Unavailable, accept_queues};
+use shoal::net::{Endpoint, SocketOptions, Unavailable, Wish, accept_queues, adapters};
 
 use super::limits::{ECHO_TIMEOUT, MOST_USEFUL_FILES, QUEUED_BYTES_PER_NODE};
 use super::{Finding, qdisc};
@@ -51,7 +51,7 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         );
     let mut findings = vec![
         interface,
-        transport(&settings.transport, &chosen[0]),
+        transport(&settings.transport, &chosen),
         ports(settings, &chosen, ranks + if is_one_node { 1 } else { nodes }),
         streams(&settings.sockets),
         datagrams(&sockets[0]),
@@ -146,12 +146,19 @@ fn buffers(ranks: usize, nodes: usize) -> Finding {
 }
 
 /// Opens and checks libfabric's provider as a rank would.
-fn transport(setting: &Transport, interface: &Interface) -> Finding {
-    let attempt = Attempt::new(setting, interface.ip);
+fn transport(setting: &Transport, interfaces: &[Interface]) -> Finding {
+    let addresses = Vec::from_iter(interfaces.iter().map(|it| it.ip));
+    let attempt = Attempt::new(setting, Wish { addresses: &addresses, ..Wish::default() });
     if attempt.fingerprint().is_some() {
-        return Finding::new(
-            "transport",
-            format!("libfabric's {}, which has passed its check", attempt.text()),
+        let names = Vec::from_iter(adapters().into_iter().map(|it| it.name));
+        let all = if names.is_empty() { "no RDMA adapter".into() } else { names.join(", ") };
+        let found =
+            format!("libfabric's {}, which has passed its check; this machine has {all}", attempt.text());
+        let is_one_of_several =
+            names.len() > 1 && interfaces.len() == 1 && attempt.text().starts_with("`verbs");
+        return Finding::new("transport", found + "; `shoal bench link` times it between two nodes").warning_if(
+            is_one_of_several,
+            "list the interfaces of all adapters that reach each other in SHOAL_ADDRESS, or only this one is used",
         );
     }
     let is_demanded = matches!(setting, Transport::Ofi(_));
@@ -166,7 +173,7 @@ fn transport(setting: &Transport, interface: &Interface) -> Finding {
             "see what `fi_info -t FI_EP_RDM` lists, and whether the adapter's port is up"
         }
         Some(Unavailable::OpenFiles) => "raise ulimit -n",
-        Some(Unavailable::LockedMemory(_)) => {
+        Some(Unavailable::LockedMemory { .. }) => {
             "ulimit -l unlimited, or LimitMEMLOCK=infinity for the service that starts the ranks"
         }
         Some(Unavailable::Failed(..) | Unavailable::DryRun(_) | Unavailable::Unreachable(..)) => {

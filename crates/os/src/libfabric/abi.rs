@@ -25,14 +25,15 @@ pub const FI_SOCKADDR_IN6: u32 = 3;
 pub const FI_EP_RDM: c_int = 3;
 pub const FI_THREAD_DOMAIN: c_int = 3;
 pub const FI_RM_ENABLED: c_int = 2;
-pub const FI_TC_LOW_LATENCY: u32 = 0x201;
-pub const FI_TC_BULK_DATA: u32 = 0x203;
+pub const FI_BUS_PCI: c_int = 1;
 pub const FI_GETWAIT: c_int = 5;
 pub const FI_ENABLE: c_int = 6;
 pub const FI_CQ_FORMAT_MSG: c_int = 2;
 pub const FI_WAIT_NONE: c_int = 0;
 pub const FI_WAIT_FD: c_int = 3;
+pub const FI_ERRNO_OFFSET: c_int = 256;
 pub const FI_EAVAIL: c_int = 259;
+pub const FI_EOVERRUN: c_int = 268;
 pub const FI_ADDR_UNSPEC: u64 = u64::MAX;
 
 /// Fields of a word each that Shoal does not use.
@@ -64,6 +65,23 @@ pub struct Info {
     pub ep_attr: *mut EpAttr,
     pub domain_attr: *mut DomainAttr,
     pub fabric_attr: *mut FabricAttr,
+    pub nic: *const Nic,
+}
+
+#[repr(C)]
+pub struct Nic {
+    _fid: Fid,
+    _device_attr: Unused<1>,
+    pub bus_attr: *const BusAttr,
+}
+
+#[repr(C)]
+pub struct BusAttr {
+    pub bus_type: c_int,
+    pub domain_id: u16,
+    pub bus_id: u8,
+    pub device_id: u8,
+    pub function_id: u8,
 }
 
 #[repr(C)]
@@ -71,8 +89,7 @@ pub struct TxAttr {
     _flags: [u64; 3],
     pub msg_order: u64,
     _comp_order: u64,
-    _sizes: Unused<4>,
-    pub tclass: u32,
+    pub inject_size: usize,
 }
 
 #[repr(C)]
@@ -131,7 +148,9 @@ pub struct Fabric {
 pub struct FabricOps {
     _size: usize,
     pub domain: unsafe extern "C" fn(*mut Fabric, *mut Info, *mut *mut Domain, Context) -> c_int,
-    _unused: Unused<3>,
+    _passive_ep: Unused<1>,
+    pub eq_open: unsafe extern "C" fn(*mut Fabric, *mut EqAttr, *mut *mut Eq, Context) -> c_int,
+    _wait_open: Unused<1>,
     pub trywait: unsafe extern "C" fn(*mut Fabric, *mut *mut Fid, c_int) -> c_int,
 }
 
@@ -234,8 +253,40 @@ pub struct CqMsgEntry {
 #[repr(C)]
 pub struct CqErrEntry {
     pub op_context: usize,
+    _unused: Unused<6>,
+    pub err: c_int,
     /// More than any version fills.
-    _rest: Unused<15>,
+    _rest: Unused<8>,
+}
+
+#[derive(Default)]
+#[repr(C)]
+pub struct EqAttr {
+    pub size: usize,
+    pub unused: Unused<3>,
+}
+
+#[repr(C)]
+pub struct Eq {
+    _fid: Fid,
+    pub ops: *const EqOps,
+}
+
+#[repr(C)]
+pub struct EqOps {
+    _size: usize,
+    /// It takes room for the kind of event and for the event, the length of that, and flags.
+    pub read: unsafe extern "C" fn(*mut Eq, *mut u32, *mut c_void, usize, u64) -> isize,
+    pub readerr: unsafe extern "C" fn(*mut Eq, *mut EqErrEntry, u64) -> isize,
+}
+
+#[derive(Default)]
+#[repr(C)]
+pub struct EqErrEntry {
+    _unused: Unused<3>,
+    pub err: c_int,
+    /// More than any version fills.
+    _rest: Unused<8>,
 }
 
 #[repr(C)]

@@ -4,14 +4,13 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::net::IpAddr;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::SeqCst;
-use std::{env, mem, slice};
+use std::{mem, slice};
 
 use super::abi::{self, Info};
+use super::variables::{self, with_variables};
 use crate::process::with_signals_blocked;
 
-/// The versions of the API that Shoal can use: 1.9 has traffic classes, and later libraries serve 1.17.
+/// The versions of the API that Shoal can use: 1.9 has the structs that it knows, and later libraries serve 1.17.
 const OLDEST_API: u32 = 1 << 16 | 9;
 const NEWEST_API: u32 = 1 << 16 | 17;
 
@@ -33,12 +32,12 @@ pub(super) fn action_of(signal: c_int) -> libc::sigaction {
     }
 }
 
-/// Runs `body`, and takes back any signal handlers that it installs, as some providers' libraries do. A thread that it
-/// starts never runs one of the program's.
-pub(super) fn keeping_signals<T>(body: impl FnOnce() -> T) -> T {
+/// Runs `body`, which loads or opens something of libfabric's, with Shoal's [variables]. Any signal handlers that it installs
+/// are taken back. A thread that it starts never runs one of the program's.
+pub(super) fn setting_up<T>(body: impl FnOnce() -> T) -> T {
     with_signals_blocked(|| {
         let before: Vec<_> = (1..=libc::SIGSYS).map(|signal| (signal, action_of(signal))).collect();
-        let outcome = body();
+        let outcome = with_variables(body);
         for (signal, action) in before {
             if action_of(signal).sa_sigaction != action.sa_sigaction {
                 // SAFETY: this action was in force a moment ago.
@@ -49,39 +48,34 @@ pub(super) fn keeping_signals<T>(body: impl FnOnce() -> T) -> T {
     })
 }
 
-/// `setenv` may free the list that another thread's `getenv` is reading. This puts a new list in its place, and frees none.
-fn add_to_environment<'a>(variables: impl Iterator<Item = &'a (&'a str, String)>) {
-    unsafe extern "C" {
-        safe static environ: AtomicPtr<*mut c_char>;
-    }
-    let old = NonNull::new(environ.load(SeqCst));
-    // SAFETY: the list ends in a null pointer.
-    let kept = (0..).map_while(|index| NonNull::new(unsafe { old?.add(index).read() })).map(NonNull::as_ptr);
-    let added = variables.map(|(name, value)| format!("{name}={value}\0").leak().as_mut_ptr().cast());
-    let list: Vec<_> = kept.chain(added).chain([ptr::null_mut()]).collect();
-    environ.store(list.leak().as_mut_ptr(), SeqCst);
+/// What a provider must be able to do, besides reliable unconnected endpoints that match tagged messages in the order of their sending.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    /// To reach other machines.
+    pub is_remote: bool,
+    /// To [read](super::Domain::read) a peer's pool.
+    pub has_reads: bool,
 }
 
 impl Library {
-    /// Loads it, once. Providers can be configured only through the environment, so the first call sets those of the
-    /// `variables` that are unset. The error is the dynamic linker's.
+    /// Loads it, once. The first call's `variables` stand in for those that the environment lacks. The error is the dynamic
+    /// linker's.
     pub fn load(variables: &[(&str, String)]) -> Result<&'static Self, String> {
         static LIBRARY: OnceLock<Result<Library, String>> = OnceLock::new();
-        let load = || {
-            add_to_environment(variables.iter().filter(|(name, _)| env::var_os(name).is_none()));
-            keeping_signals(Self::open)
-        };
-        LIBRARY.get_or_init(load).as_ref().map_err(String::clone)
+        LIBRARY.get_or_init(|| setting_up(|| Self::open(variables))).as_ref().map_err(String::clone)
     }
 
-    fn open() -> Result<Self, String> {
+    fn open(variables: &[(&str, String)]) -> Result<Self, String> {
+        let earlier = variables::loaded_objects();
         // SAFETY: the names end in a zero, and each symbol has the type that its version gives it.
         unsafe {
             let found = |it: *mut c_void| if it.is_null() { Err(text(libc::dlerror())) } else { Ok(it) };
             let handle = found(libc::dlopen(c"libfabric.so.1".as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL))?;
             let symbol =
                 |name: &CStr, version: &CStr| found(libc::dlvsym(handle, name.as_ptr(), version.as_ptr()));
-            super::sockets::guard(symbol(c"fi_version", c"FABRIC_1.0")?.addr());
+            let inside = symbol(c"fi_version", c"FABRIC_1.0")?.addr();
+            super::sockets::guard(inside);
+            variables::offer(variables, inside, &earlier);
             Ok(Self {
                 getinfo: mem::transmute::<*mut c_void, abi::GetInfo>(symbol(c"fi_getinfo", c"FABRIC_1.3")?),
                 dupinfo: mem::transmute::<*mut c_void, abi::DupInfo>(symbol(c"fi_dupinfo", c"FABRIC_1.3")?),
@@ -100,15 +94,16 @@ impl Library {
         (self.version >> 16, self.version & 0xffff)
     }
 
-    /// Each device on which the provider of this name has reliable unconnected endpoints that match tagged messages in
-    /// the order of their sending. The best comes first. With `needs_reads` they can also [read](super::Domain::read) each other's pools.
-    pub fn providers(&'static self, name: &str, needs_reads: bool) -> Vec<Provider> {
+    /// Each device on which the provider of this name meets the `needs`. The best comes first.
+    pub fn providers(&'static self, name: &str, needs: Needs) -> Vec<Provider> {
         let (Ok(name), Some(hints)) = (CString::new(name), self.copy(ptr::null())) else { return Vec::new() };
         let mut list = ptr::null_mut();
         // SAFETY: a new description has all its parts, and owns its strings. The list is read before it is freed.
         unsafe {
             let wanted = hints.info.as_ptr();
-            (*wanted).caps = abi::FI_TAGGED | abi::FI_REMOTE_COMM | if needs_reads { abi::FI_RMA } else { 0 };
+            (*wanted).caps = abi::FI_TAGGED
+                | if needs.is_remote { abi::FI_REMOTE_COMM } else { 0 }
+                | if needs.has_reads { abi::FI_RMA } else { 0 };
             (*wanted).mode = abi::FI_CONTEXT | abi::FI_CONTEXT2;
             (*(*wanted).ep_attr).r#type = abi::FI_EP_RDM;
             (*(*wanted).tx_attr).msg_order = abi::FI_ORDER_SAS;
@@ -123,9 +118,7 @@ impl Library {
                 | abi::FI_MR_PROV_KEY
                 | abi::FI_MR_ENDPOINT;
             let api = self.version.clamp(OLDEST_API, NEWEST_API);
-            if keeping_signals(|| (self.getinfo)(api, ptr::null(), ptr::null(), 0, wanted, &raw mut list))
-                != 0
-            {
+            if setting_up(|| (self.getinfo)(api, ptr::null(), ptr::null(), 0, wanted, &raw mut list)) != 0 {
                 return Vec::new();
             }
             let entries = std::iter::successors(NonNull::new(list), |it| NonNull::new(it.as_ref().next));
@@ -162,6 +155,21 @@ impl Provider {
     pub fn device(&self) -> String {
         // SAFETY: as above.
         unsafe { text((*self.info.as_ref().domain_attr).name) }
+    }
+
+    /// The longest message that may be [injected](super::Domain::inject).
+    pub fn inject_bytes(&self) -> usize {
+        // SAFETY: as above.
+        unsafe { (*self.info.as_ref().tx_attr).inject_size }
+    }
+
+    /// Where the device is on the PCI bus, as Linux writes that, if the provider says.
+    pub fn pci_address(&self) -> Option<String> {
+        // SAFETY: each pointer is null, or the description owns what it points to.
+        let bus = unsafe { self.info.as_ref().nic.as_ref()?.bus_attr.as_ref()? };
+        let abi::BusAttr { bus_type, domain_id, bus_id, device_id, function_id } = *bus;
+        (bus_type == abi::FI_BUS_PCI)
+            .then(|| format!("{domain_id:04x}:{bus_id:02x}:{device_id:02x}.{function_id:x}"))
     }
 
     /// The IP address of the device, if the provider goes by those.

@@ -6,12 +6,13 @@ mod domain;
 mod library;
 mod sockets;
 mod spin;
+mod variables;
 
 use std::ffi::c_int;
 use std::{fmt, io};
 
-pub use self::domain::{Address, Completion, Domain, NAME_BYTES, RemoteAddress, TrafficClass};
-pub use self::library::{Library, Provider};
+pub use self::domain::{Address, Completion, Domain, NAME_BYTES, RemoteAddress, Shape};
+pub use self::library::{Library, Needs, Provider};
 pub use self::spin::SpinWatch;
 
 /// A call to libfabric that has failed.
@@ -32,7 +33,13 @@ impl Error {
 
 impl fmt::Display for Error {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{} failed: {}", self.call, io::Error::from_raw_os_error(self.code))
+        match self.code {
+            abi::FI_EOVERRUN => write!(formatter, "{} failed: its queue has overflowed", self.call),
+            abi::FI_ERRNO_OFFSET.. => {
+                write!(formatter, "{} failed: libfabric's error {}", self.call, self.code)
+            }
+            _ => write!(formatter, "{} failed: {}", self.call, io::Error::from_raw_os_error(self.code)),
+        }
     }
 }
 

@@ -44,7 +44,9 @@ pub fn guard(address: usize) {
     });
 }
 
-unsafe fn redirect(object: &Object, slot: usize, function: *const ()) {
+/// # Safety
+/// `function` has the type of the import at `slot`.
+pub(super) unsafe fn redirect(object: &Object, slot: usize, function: *const ()) {
     let page_of = |address: usize| address - address % page_size();
     // The loader protects only the whole pages of that segment.
     let is_protected =

@@ -45,6 +45,16 @@ impl Job {
         self.raw.node_name()
     }
 
+    /// What carries the job's data between nodes, and why, in words for the user.
+    pub fn transport(&self) -> &str {
+        &self.raw.transport
+    }
+
+    /// How many bytes this process has sent by libfabric, with their headers.
+    pub fn rdma_bytes(&self) -> u64 {
+        self.raw.runtime.with(|engine| engine.fabric().rdma_bytes())
+    }
+
     /// The links and cores that algorithms are chosen for. It is the same in every process.
     pub fn machine(&self) -> Machine {
         self.raw.machine()

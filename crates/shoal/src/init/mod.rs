@@ -69,7 +69,7 @@ use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};
 pub use self::program::hash_executable;
 use self::records::{Record, Resident};
-use self::sample::Sample;
+use self::sample::{Fetching, Sample};
 pub use self::scripts::read_scripts;
 use self::settings::{Join, Settings, Transport};
 use self::task::Task;
@@ -81,7 +81,7 @@ pub(crate) use self::udp_check::check_udp;
 use crate::control::{AgentSocket, ControlFiles};
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::EmulatedNetwork;
-use crate::net::{Device, Endpoint};
+use crate::net::{Carrier, Endpoint, Wish};
 
 /// Rank 0 adds this to its terms if it has RDMA. The node leaders then [check](Attempt::check_neighbours) that between stages 2 and 3.
 const CHECK_RDMA: &str = "check RDMA";
@@ -96,9 +96,9 @@ pub struct Joined {
     pub secret: Secret,
     /// Where this process listens.
     pub endpoint: Endpoint,
-    /// Its libfabric provider, if the job uses one.
-    pub device: Option<Device>,
-    /// What carries the job's data between nodes.
+    /// What carries its data between nodes.
+    pub carrier: Carrier,
+    /// The job's choice of that.
     pub transport: TransportChoice,
     /// An empty memfd, the same for all processes of the node.
     pub segment: OwnedFd,
@@ -114,7 +114,7 @@ pub struct Joined {
     pub other_programs: Vec<Range<Process>>,
     /// How many working processes share a core, where they are densest.
     pub crowding: usize,
-    /// Whether every process may read the memory of the others on its node.
+    /// Whether collectives are planned with single copy.
     pub may_fetch: bool,
     /// The emulated links, if there are any.
     pub emulated_network: Option<EmulatedNetwork>,
@@ -167,7 +167,12 @@ fn join_under(
         return Err(StartupError::JoinWithoutLauncher);
     }
     let ticket = (settings.join != Join::Off).then(|| Ticket::read(settings)).transpose()?;
-    let settings = &ticket.as_ref().map_or_else(|| settings.clone(), |ticket| ticket.settings(settings));
+    let mut settings = ticket.as_ref().map_or_else(|| settings.clone(), |ticket| ticket.settings(settings));
+    // A card has too few endpoints for both a model and its keeper.
+    if crate::link::is_keeper() {
+        settings.transport = Transport::Tcp;
+    }
+    let settings = &settings;
     let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
     if me == 0 {
         settings.warnings.iter().for_each(|warning| eprintln!("shoal: {warning}"));
@@ -198,10 +203,13 @@ fn join_under(
         Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi, settings)?),
         _ => None,
     };
-    let mut attempt = Attempt::new(
-        if size > 1 || is_open { &settings.transport } else { &Transport::Tcp },
-        interfaces[0].ip,
+    let addresses = Vec::from_iter(
+        interfaces.iter().take(if settings.addresses.is_empty() { 1 } else { usize::MAX }).map(|it| it.ip),
     );
+    let launch = pmi.as_ref().map_or("", |pmi| pmi.store());
+    let wish = Wish { addresses: &addresses, rank: me, launch, ..Wish::default() };
+    let mut attempt =
+        Attempt::new(if size > 1 || is_open { &settings.transport } else { &Transport::Tcp }, wish);
     let myself = Resident {
         process: me,
         port: endpoints[0].address().port(),
@@ -216,9 +224,9 @@ fn join_under(
         speeds_mbit,
         agent_port: 0,
         cores: Cores::default(),
-        may_fetch: false,
+        fetching: Fetching::Off,
         transport: attempt.text(),
-        endpoint_names: attempt.endpoint_names(),
+        endpoint_name: attempt.endpoint_name(),
         residents: vec![myself],
     };
 
@@ -281,13 +289,13 @@ fn join_under(
     check_interfaces(&directory, me, &interfaces)?;
     let endpoint = Endpoint::on_rail(endpoints, directory.rail(me));
     let node_name = &directory.nodes()[directory.node_of(me)].name;
-    let device = attempt.conclude(&transport, &settings.transport, me, node_name)?;
+    let carrier = attempt.conclude(&transport, &settings.transport, me, node_name)?;
     Ok(Joined {
         me,
         directory,
         secret,
         endpoint,
-        device,
+        carrier,
         transport,
         segment,
         control,

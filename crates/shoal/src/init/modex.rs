@@ -23,6 +23,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};
 use super::records::{Record, Resident, encode};
+use super::sample::Fetching;
 use super::settings::Settings;
 use super::{TransportChoice, cores, program, ticket};
 use crate::directory::{Arrival, Directory, Listing, Node, SECRET_BYTES, Secret, Vacancies};
@@ -108,7 +109,7 @@ pub fn write(
         |record: &Record| record.residents.iter().filter(|it| it.process < size - settings.spares).count();
     bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
-        may_fetch: records.iter().all(|record| record.may_fetch),
+        may_fetch: Fetching::is_planned(records),
         other_programs: program::unlike_last(records),
         transport: TransportChoice::new(records, &settings.transport),
         nodes,

@@ -12,7 +12,7 @@ use shoal_wire::Process;
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
 use super::program::Fingerprint;
-use super::sample::Sample;
+use super::sample::{Fetching, Sample};
 use crate::directory::{Arrival, Interface, Node, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
@@ -53,11 +53,11 @@ pub struct Record {
     pub agent_port: u16,
     pub cores: Cores,
     /// Whether the node leader could read the memory of all residents.
-    pub may_fetch: bool,
+    pub fetching: Fetching,
     /// The node leader's libfabric provider, or why it has none.
     pub transport: String,
-    /// The names of the node leader's libfabric endpoints, if it has any.
-    pub endpoint_names: Vec<u8>,
+    /// The name of the node leader's libfabric endpoint, if it has one.
+    pub endpoint_name: Vec<u8>,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
 }
@@ -96,11 +96,16 @@ impl Record {
         })
     }
 
-    /// Settles `may_fetch`. The samples are used up, since other nodes have no use for them.
+    /// Settles `fetching`. The samples are used up, since other nodes have no use for them.
     pub fn try_samples(&mut self) {
-        self.may_fetch = true;
+        self.fetching = Fetching::Works;
         for Resident { pid, sample, .. } in &mut self.residents {
-            self.may_fetch &= sample.take().is_some_and(|sample| sample.is_readable_in(*pid));
+            let found = match sample.take() {
+                Some(sample) if sample.is_readable_in(*pid) => Fetching::Works,
+                Some(_) => Fetching::Refused,
+                None => Fetching::Off,
+            };
+            self.fetching = self.fetching.min(found);
         }
     }
 }

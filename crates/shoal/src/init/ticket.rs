@@ -30,7 +30,8 @@ use super::limits::{ADDRESS_PAUSE, ADDRESS_STACK_BYTES, NEWCOMER_PORTS};
 use super::modex::{self, Writer};
 use super::program::Fingerprint;
 use super::records::{self, Record, encode};
-use super::settings::{Address, Join, Settings};
+use super::sample::Fetching;
+use super::settings::{Address, Join, Settings, Transport};
 use super::{TransportChoice, terms};
 use crate::control::{self, Reception};
 use crate::directory::{Arrival, Node, SECRET_BYTES, Secret};
@@ -271,16 +272,20 @@ impl Ticket {
             ))
         } else if !own.fingerprints().all(|(_, own)| own.is_some_and(fits)) {
             Err("its spares run another program or other libraries, have other arguments, or have another working directory or SHOAL_ROLE".into())
-        } else if !own.may_fetch
+        } else if own.fetching == Fetching::Off
             && own.residents.len() > 1
-            && self.records.iter().all(|record| record.may_fetch)
+            && Fetching::is_planned(&self.records)
         {
             Err("its ranks read each other's memory, which this node does not allow (SHOAL_SINGLE_COPY)"
                 .into())
-        } else if TransportChoice::new(&self.records, &settings.transport).uses_libfabric
+        } else if matches!(settings.transport, Transport::Ofi(_))
+            && TransportChoice::new(&self.records, &settings.transport).uses_libfabric
             && own.residents.iter().any(|it| it.provider != self.records[0].residents[0].provider)
         {
-            Err(format!("it uses libfabric's {}, and this node lacks that", self.records[0].transport))
+            Err(format!(
+                "it uses libfabric's {}, which this node lacks or has on another network, and SHOAL_TRANSPORT demands it",
+                self.records[0].transport
+            ))
         } else {
             Ok(())
         }

@@ -3,11 +3,10 @@
 //! Each process opens and checks its provider before it introduces itself, and its node's record says how that went.
 //! The choice is a function of all records, so every process makes the same.
 
-use std::net::IpAddr;
-
 use serde::{Deserialize, Serialize};
 use shoal_pmi::Bootstrap;
-use shoal_transport::ofi::{Device, Unavailable};
+use shoal_transport::net::Carrier;
+use shoal_transport::ofi::{Device, Name, Unavailable, Wish};
 use shoal_wire::{Process, hash};
 
 use super::limits::RDMA_CHECK_TIMEOUT;
@@ -15,13 +14,19 @@ use super::records::{self, Record};
 use super::settings::Transport;
 use super::{StartupError, terms};
 
-/// What one process has found. `None` if it has not tried libfabric.
-pub struct Attempt(Option<Result<Device, Unavailable>>);
+/// What one process has found.
+pub struct Attempt {
+    /// `None` if it has not tried libfabric.
+    outcome: Option<Result<Device, Unavailable>>,
+    launch: String,
+}
 
 /// The transport of a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransportChoice {
     pub(super) uses_libfabric: bool,
+    /// The [fingerprint](Attempt::fingerprint) of the first process that has a provider.
+    provider: Option<u16>,
     /// The first process that has no provider, or has another than process 0.
     dissenter: Option<Process>,
     /// Which transport it is and why, for the user.
@@ -29,36 +34,39 @@ pub struct TransportChoice {
 }
 
 impl Attempt {
-    /// Tries what the setting asks for, on the interface with the address `ip`.
-    pub fn new(setting: &Transport, ip: IpAddr) -> Self {
-        Self(match setting {
+    /// Tries what the setting asks for. That names the provider, and `wish` says the rest.
+    pub fn new(setting: &Transport, wish: Wish) -> Self {
+        let outcome = match setting {
             Transport::Tcp => None,
-            Transport::Auto(provider) => Some(Device::open_after_dry_run(provider.as_deref(), ip)),
-            Transport::Ofi(provider) => Some(Device::open(provider.as_deref(), ip)),
-        })
+            Transport::Auto(name) => {
+                Some(Device::open_after_dry_run(Wish { provider: name.as_deref(), ..wish }))
+            }
+            Transport::Ofi(name) => Some(Device::open(Wish { provider: name.as_deref(), ..wish })),
+        };
+        Self { outcome, launch: wish.launch.into() }
     }
 
     /// Why the process cannot use libfabric, if it has tried.
     pub fn obstacle(&self) -> Option<&Unavailable> {
-        self.0.as_ref()?.as_ref().err()
+        self.outcome.as_ref()?.as_ref().err()
     }
 
-    /// A hash of the provider's name, if it works.
+    /// A hash of the provider's name and network, if it works.
     pub fn fingerprint(&self) -> Option<u16> {
-        Some(hash(self.0.as_ref()?.as_ref().ok()?.provider().name()) as u16)
+        Some(hash(self.outcome.as_ref()?.as_ref().ok()?.network(&self.launch)) as u16)
     }
 
     /// The provider and its device, or why there is none.
     pub fn text(&self) -> String {
-        match &self.0 {
+        match &self.outcome {
             Some(Ok(device)) => format!("`{}` on {}", device.provider().name(), device.provider().device()),
             Some(Err(obstacle)) => obstacle.to_string(),
             None => "SHOAL_TRANSPORT says so".into(),
         }
     }
 
-    pub(super) fn endpoint_names(&self) -> Vec<u8> {
-        self.0.iter().flatten().flat_map(Device::names).collect()
+    pub(super) fn endpoint_name(&self) -> Vec<u8> {
+        self.outcome.iter().flatten().flat_map(Device::name).collect()
     }
 
     /// Has a node leader trade messages with those of the node before and the node after, and amends its record if that fails.
@@ -78,12 +86,14 @@ impl Attempt {
         let mut names = neighbours.map(|it| it.name.as_str()).to_vec();
         names.dedup();
         let check = |device: Device| {
-            let outcome = device.check(&neighbours.map(|it| it.endpoint_names.clone()), RDMA_CHECK_TIMEOUT);
+            let partners =
+                Vec::from_iter(neighbours.iter().flat_map(|it| Name::try_from(&it.endpoint_name[..])));
+            let outcome = device.check(&partners, RDMA_CHECK_TIMEOUT);
             outcome.map_err(|error| Unavailable::Unreachable(names.join(" or "), error))
         };
-        self.0 = self.0.take().map(|device| device.and_then(check));
+        self.outcome = self.outcome.take().map(|device| device.and_then(check));
         if self.obstacle().is_some() {
-            (own.transport, own.endpoint_names) = (self.text(), Vec::new());
+            (own.transport, own.endpoint_name) = (self.text(), Vec::new());
             if let Some(leader) = own.residents.iter_mut().find(|it| it.process == pmi.rank()) {
                 leader.provider = None;
             }
@@ -91,18 +101,19 @@ impl Attempt {
         Ok(())
     }
 
-    /// The device that process `me` is to use, if any. Where the user should hear why there is none, the dissenter speaks for all.
+    /// What process `me` is to use. If that is TCP though some machine has RDMA, the dissenter says why.
     pub(super) fn conclude(
         self,
         choice: &TransportChoice,
         setting: &Transport,
         me: Process,
         node: &str,
-    ) -> Result<Option<Device>, StartupError> {
+    ) -> Result<Carrier, StartupError> {
         let reason = || {
-            let cause = self
-                .obstacle()
-                .map_or_else(|| format!("its provider {} is not rank 0's", self.text()), |it| it.to_string());
+            let cause = self.obstacle().map_or_else(
+                || format!("its provider {} is not rank 0's, or is on another job's network", self.text()),
+                |it| it.to_string(),
+            );
             format!("rank {me} on node {node} cannot use libfabric: {cause}")
         };
         match (setting, choice.dissenter) {
@@ -110,12 +121,23 @@ impl Attempt {
                 return Err(StartupError::Transport(reason()));
             }
             (Transport::Ofi(_), Some(_)) => terms::leave_to_reporter(),
-            (_, Some(process)) if process == me && self.obstacle().is_none_or(Unavailable::is_fault) => {
+            (_, Some(process))
+                if process == me
+                    && (choice.provider.is_some()
+                        || !matches!(self.obstacle(), Some(Unavailable::NoAdapter))) =>
+            {
                 eprintln!("shoal: the job uses TCP, because {}", reason());
             }
             _ => {}
         }
-        Ok(self.0.and_then(Result::ok).filter(|_| choice.uses_libfabric))
+        if !choice.uses_libfabric {
+            return Ok(Carrier::Tcp);
+        } else if self.fingerprint() != choice.provider {
+            // Only a process that joins the running job comes here.
+            eprintln!("shoal: a new process uses TCP, because {}", reason());
+            return Ok(Carrier::Libfabric(None));
+        }
+        Ok(Carrier::Libfabric(self.outcome.and_then(Result::ok).map(Box::new)))
     }
 }
 
@@ -134,7 +156,7 @@ impl TransportChoice {
         let description = match (setting, dissent) {
             _ if records.len() == 1 => "shared memory, because the job has one node".into(),
             (Transport::Tcp, _) => format!("TCP, because {first}"),
-            (_, Some((Record { name, transport, endpoint_names, .. }, _))) if endpoint_names.is_empty() => {
+            (_, Some((Record { name, transport, endpoint_name, .. }, _))) if endpoint_name.is_empty() => {
                 format!("TCP, because on node {name} {transport}")
             }
             (_, Some((_, resident))) => {
@@ -145,6 +167,7 @@ impl TransportChoice {
         };
         Self {
             uses_libfabric: wanted.is_some() && dissent.is_none() && records.len() > 1,
+            provider: records.iter().flat_map(|record| &record.residents).find_map(|it| it.provider),
             dissenter: dissent.map(|(_, resident)| resident.process),
             description,
         }

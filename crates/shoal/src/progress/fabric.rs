@@ -155,6 +155,15 @@ impl RealFabric {
         self.network.has_rdma()
     }
 
+    pub(crate) fn rdma_bytes(&self) -> u64 {
+        self.network.rdma_bytes()
+    }
+
+    /// Whether frames from other nodes wake a sleeper at once.
+    pub(super) fn can_wake(&self) -> bool {
+        self.network.can_wake()
+    }
+
     /// Whether this process is in a poll group, and so may take short sleeps.
     #[inline]
     pub fn has_poll_group(&self) -> bool {

@@ -84,7 +84,7 @@ impl Runtime {
             directory,
             secret,
             endpoint,
-            device,
+            carrier,
             segment,
             control,
             emulated_network,
@@ -117,7 +117,7 @@ impl Runtime {
             warn: warnings::warn,
         };
         let fabric = RealFabric::new(
-            network.open(device)?,
+            network.open(carrier)?,
             heartbeat,
             segment,
             me,
@@ -301,8 +301,11 @@ impl Runtime {
                 continue;
             }
             if state.backoff.is_exhausted() && !state.is_stopped {
-                state = self.park(state);
-                continue;
+                if state.may_park() {
+                    state = self.park(state);
+                    continue;
+                }
+                state.backoff.renew();
             }
             if state.pass(Some(&self.lock)) {
                 thread::yield_now();

@@ -49,7 +49,7 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
             secret: secret.clone(),
             endpoint: endpoints[me].take().unwrap(),
             segment: segments[usize::from(nodes[me])].try_clone().unwrap(),
-            device: None,
+            carrier: crate::net::Carrier::Tcp,
             transport: Default::default(),
             spares: 0,
             machine: None,

@@ -25,6 +25,7 @@ pub struct Job {
     pub(crate) runtime: Arc<Runtime>,
     process: Process,
     node_name: String,
+    pub(crate) transport: String,
     pub(crate) addresses: Vec<std::net::IpAddr>,
     is_replacement: bool,
     replaces_rank_0: bool,
@@ -124,7 +125,7 @@ impl Job {
         } else {
             runtime.wait_for_world().flatten()
         };
-        if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
+        if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport.clone())) {
             runtime.profiler.get_or_init(|| profiler);
         }
         let Some(world) = world else {
@@ -140,7 +141,16 @@ impl Job {
         speak_as(world.rank());
         let replaces_rank_0 = is_replacement && world.rank() == 0;
         Ok((
-            Self { runtime, process, node_name, addresses, is_replacement, replaces_rank_0, program },
+            Self {
+                runtime,
+                process,
+                node_name,
+                transport,
+                addresses,
+                is_replacement,
+                replaces_rank_0,
+                program,
+            },
             world,
             alone,
         ))

@@ -640,7 +640,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         warn(match path {
             Path::Direct => format!("{link} carries data again"),
             Path::Rail(_) if self.cx.link.has_rdma() => {
-                format!("RDMA is stuck on {link}, so data now goes by TCP")
+                let complaint =
+                    self.cx.link.rdma_error().map(|it| format!(" (libfabric's last error: {it})"));
+                format!("RDMA is stuck on {link}, so data now goes by TCP{}", complaint.unwrap_or_default())
             }
             Path::Rail(rail) => {
                 let ip = directory.interface(own, rail.into()).ip;

@@ -381,6 +381,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
+    /// What its streams go by.
+    pub fn link(&self) -> &L {
+        &self.cx.link
+    }
+
     /// Whether earlier frames have yet to be written, or too many to be acknowledged.
     #[inline]
     pub fn is_congested(&self, route: Route) -> bool {
@@ -431,7 +436,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.update(Route { peer, lane }, Channel::abandon);
         }
         self.close_tunnels(|process| process == peer);
-        self.cx.link.note_lost_peer();
+        self.cx.link.note_lost_peer(peer);
     }
 
     /// Lets go of the buffers that are kept for reuse.

@@ -616,8 +616,20 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
-    fn note_lost_peer(&mut self) {
-        self.inner.note_lost_peer();
+    fn note_lost_peer(&mut self, peer: Process) {
+        self.inner.note_lost_peer(peer);
+    }
+
+    fn rdma_bytes(&self) -> u64 {
+        self.inner.rdma_bytes()
+    }
+
+    fn rdma_error(&self) -> Option<String> {
+        self.inner.rdma_error()
+    }
+
+    fn can_wake(&self) -> bool {
+        self.inner.can_wake()
     }
 
     fn finish(&mut self) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_os::Region;
 use shoal_wire::{LinkHealth, Transport};
 
-pub use self::tcp::NetworkSetup;
+pub use self::tcp::{Carrier, NetworkSetup};
 pub use crate::channel::Losses;
 pub use crate::channel::limits::accept_queues;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
@@ -31,6 +31,10 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn needs_driving(&self) -> bool;
     /// Whether its data goes by libfabric.
     fn has_rdma(&self) -> bool;
+    /// How many bytes it has sent by libfabric.
+    fn rdma_bytes(&self) -> u64;
+    /// Whether [`any_work`](Self::any_work) announces frames at once. If not, a sleeper finds them late.
+    fn can_wake(&self) -> bool;
     /// Says how many ranks there are to a core.
     fn set_crowding(&mut self, crowding: usize);
     /// Whether frames may need repair, which takes a `gather`.

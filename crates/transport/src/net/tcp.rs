@@ -47,14 +47,24 @@ pub struct NetworkSetup {
     pub warn: fn(String),
 }
 
+/// What carries a job's data between nodes.
+pub enum Carrier {
+    /// TCP and UDP.
+    Tcp,
+    /// libfabric. A process that has joined the job without a device declines it for each of its own streams.
+    Libfabric(Option<Box<Device>>),
+}
+
 impl NetworkSetup {
-    /// A network with no connections yet, whose data goes by `device`, or else by TCP. Its sockets will take at most half
+    /// A network with no connections yet. Its sockets will take at most half
     /// of the files that the process may open, or else what fits between its soft and hard limits.
-    pub fn open(self, device: Option<Device>) -> io::Result<Box<dyn Network>> {
+    pub fn open(self, carrier: Carrier) -> io::Result<Box<dyn Network>> {
         let warn = self.warn;
-        Ok(match device {
-            Some(device) => Box::new(ChannelNetwork::new(self, |tcp| Ofi::new(tcp, device, warn))?),
-            None => Box::new(TcpNetwork::new(self, |tcp| tcp)?),
+        Ok(match carrier {
+            Carrier::Libfabric(device) => {
+                Box::new(ChannelNetwork::new(self, |tcp| Ofi::new(tcp, device.map(|it| *it), warn))?)
+            }
+            Carrier::Tcp => Box::new(TcpNetwork::new(self, |tcp| tcp)?),
         })
     }
 }
@@ -62,7 +72,6 @@ impl NetworkSetup {
 /// Channels over a link that is the kernel's TCP, or wraps that.
 pub(super) struct ChannelNetwork<L: Link> {
     poller: Poller,
-    has_rdma: bool,
     pub(super) channels: Channels<Emulated<L>, Timer>,
 }
 
@@ -81,13 +90,13 @@ impl<L: Link> ChannelNetwork<L> {
         })?;
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
         let link = wrap(tcp);
-        let (has_rdma, extra_files) = (link.has_rdma(), link.extra_files());
+        let extra_files = link.extra_files();
         let link = Emulated::new(link, port);
         let files = limit_with_room().or(getrlimit(Resource::Nofile).current);
         let caps = Self::caps(files.map(|files| files.saturating_sub(2 * extra_files)), queues, &directory);
         let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         channels.warn = Some(warn);
-        Ok(Self { poller, has_rdma, channels })
+        Ok(Self { poller, channels })
     }
 
     /// The caps on streams. The listeners and the UDP socket also come out of the network's half of the files.
@@ -208,7 +217,15 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
     }
 
     fn has_rdma(&self) -> bool {
-        self.has_rdma
+        self.channels.link().has_rdma()
+    }
+
+    fn rdma_bytes(&self) -> u64 {
+        self.channels.link().rdma_bytes()
+    }
+
+    fn can_wake(&self) -> bool {
+        self.channels.link().can_wake()
     }
 
     fn set_crowding(&mut self, crowding: usize) {

@@ -12,7 +12,7 @@ use shoal_os::descriptor::await_input;
 use shoal_os::libfabric::{Address, Error};
 use shoal_plan::Lane;
 
-use super::device::{Device, Event};
+use super::device::{Device, Event, Name};
 use super::limits::{LANES, LAST_MESSAGE_DELAY, SHORTEST_SLEEP};
 use crate::link::Span;
 
@@ -48,24 +48,20 @@ struct Check {
 }
 
 impl Device {
-    /// What another device needs in order to [`check`](Self::check) with this one.
-    pub fn names(&self) -> Vec<u8> {
-        BOTH_LANES.into_iter().flat_map(|lane| self.name(lane)).collect()
-    }
-
     /// Sends test messages to each of `partners`, and sees that the same come intact. So they must do the same for this
     /// device. It can be its own partner.
-    pub fn check(mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<Self, Error> {
+    pub fn check(mut self, partners: &[Name], timeout: Duration) -> Result<Self, Error> {
         let (mut bursts, mut prompt, mut held) = (Vec::new(), Vec::new(), Vec::new());
-        for names in partners {
-            for (lane, &name) in BOTH_LANES.into_iter().zip(names.as_chunks().0) {
+        for &name in partners {
+            for lane in BOTH_LANES {
                 let route = (lane, self.address(name)?);
                 bursts.extend(burst(route));
-                let last_messages = if *names < self.names() { &mut held } else { &mut prompt };
+                let last_messages = if name < self.name() { &mut held } else { &mut prompt };
                 last_messages.push(TestMessage { route, bytes: LAST_MESSAGE_BYTES });
             }
         }
-        let awaited = bursts.iter().chain(&prompt).chain(&held).map(|it| (it.route.0, it.bytes)).collect();
+        let awaited =
+            bursts.iter().chain(&prompt).chain(&held).map(|it| (self.queue(it.route.0), it.bytes)).collect();
         let mut check = Check { device: self, deadline: Instant::now() + timeout, awaited };
         check.send(&bursts)?;
         check.poll_while(|it| it.awaited.iter().any(|&(_, bytes)| bytes != LAST_MESSAGE_BYTES))?;
@@ -86,9 +82,14 @@ impl Check {
         for &TestMessage { route, bytes } in messages {
             let contents = pattern(bytes);
             self.poll_while(|it| !it.device.has_room(route.0, bytes))?;
-            while let Err(error) =
-                self.device.send(route, 0, bytes, |room| room.region.write(room.offset, &contents))
-            {
+            let fill = |room: Span| room.region.write(room.offset, &contents);
+            // A last message has a completion, which shows that those before it have left too.
+            let is_injected = bytes != LAST_MESSAGE_BYTES && self.device.can_inject(bytes);
+            while let Err(error) = if is_injected {
+                self.device.inject(route, bytes, fill)
+            } else {
+                self.device.send(route, 0, bytes, fill)
+            } {
                 if !error.is_transient() {
                     return Err(error);
                 }
@@ -125,7 +126,9 @@ impl Check {
                     }
                     self.device.give_back(message);
                 }
-                Event::Sent { has_failed: true, .. } => return failure("a test message", Errno::IO),
+                Event::Sent { has_failed: true, .. } => {
+                    return self.device.latest_error().map_or(failure("a test message", Errno::IO), Err);
+                }
                 Event::Sent { .. } => {}
             }
         }

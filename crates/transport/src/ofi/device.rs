@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
-use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provider, TrafficClass};
+use shoal_os::Region;
+use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provider, Shape};
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{ABANDONED_DEVICES, ADDRESSES, JAM_TIME, LANES, PACKET_RECEIVES, SENDS};
+use super::limits::{
+    ABANDONED_DEVICES, CONNECTED_PEERS, JAM_TIME, LANES, PACKET_BYTES, PACKET_PIECES, PACKET_RECEIVES,
+    PEER_NAMES, POOL_BYTES, SENDS, UNCACHED_BYTES,
+};
 use super::provider::needs_rendezvous;
 use super::rendezvous::{Announced, PACKET_AREA, PACKET_HEADER_BYTES, Rendezvous};
+use super::rules::Rules;
 use crate::link::Span;
 
 /// What peers know an endpoint by.
-pub(super) type Name = [u8; NAME_BYTES];
+pub type Name = [u8; NAME_BYTES];
 
 /// A message's tag is its lane. No other bit is compared, so a stranger's message is taken and dropped, and cannot pile up in the provider.
 const TAG_MASK: u64 = 1;
@@ -66,8 +71,6 @@ pub(super) enum Event {
 
 /// One lane's buffers.
 struct Buffers {
-    endpoint: usize,
-    name: Name,
     arena: Arena,
     sends: usize,
     /// The starts of the receive buffers that are free, and that the provider does not have yet.
@@ -83,10 +86,17 @@ pub(super) enum Direction {
     In,
 }
 
-/// A provider's open endpoints, with the registered pool.
+/// A provider's open endpoint, with the registered pool.
 pub struct Device {
     domain: Domain<Label>,
     provider: Provider,
+    rules: Rules,
+    name: Name,
+    /// The longest message that is injected, or zero.
+    inject_bytes: usize,
+    has_injected: bool,
+    /// Where such a message is put together.
+    draft: Region,
     lanes: [Buffers; 2],
     rendezvous: Option<Rendezvous>,
     addresses: FxHashMap<Name, Address>,
@@ -96,38 +106,37 @@ pub struct Device {
 }
 
 impl Device {
-    /// Each lane has an endpoint of its own traffic class. But `ofi_rxm` ignores classes, and on an adapter its endpoints pin
-    /// megabytes, so there the lanes share one.
-    pub(super) fn new(mut provider: Provider) -> Result<Self, Error> {
-        let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum::<usize>() + PACKET_RECEIVES;
-        let mut domain = Domain::open(&provider, operations, ADDRESSES)?;
-        let [small, bulk] = LANES.each_ref().map(|lane| lane.pool_bytes());
-        let mut rendezvous = None;
-        let places = if needs_rendezvous(&provider.name()) {
-            let mut name = domain.add_endpoint(&mut provider, TrafficClass::Any, PACKET_AREA.end)?;
-            rendezvous = Some(Rendezvous::new(&mut name));
-            [(0, name, 0), (0, name, small)]
-        } else {
-            let first = domain.add_endpoint(&mut provider, TrafficClass::LowLatency, small)?;
-            [(0, first, 0), (1, domain.add_endpoint(&mut provider, TrafficClass::BulkData, bulk)?, 0)]
+    /// The lanes share one endpoint, since a card has few and each takes megabytes.
+    pub(super) fn new(provider: Provider) -> Result<Self, Error> {
+        let (rules, has_rendezvous) = (Rules::of(&provider.name()), needs_rendezvous(&provider.name()));
+        let shape = Shape {
+            operations: LANES.iter().map(|lane| lane.receives + SENDS).sum::<usize>() + PACKET_RECEIVES,
+            addresses: PEER_NAMES * rules.peers.min(CONNECTED_PEERS),
+            pool_bytes: if has_rendezvous { PACKET_AREA.end } else { POOL_BYTES },
+            wants_descriptor: rules.wakes,
         };
+        let domain = Domain::open(&provider, shape)?;
+        let mut name = domain.name();
+        let rendezvous = has_rendezvous.then(|| Rendezvous::new(&mut name));
         let lanes = std::array::from_fn(|lane| {
-            let (limits, (endpoint, name, start)) = (&LANES[lane], places[lane]);
+            let (limits, start) = (&LANES[lane], lane * LANES[0].pool_bytes());
             let sends_end = start + limits.send_bytes;
             let unposted =
                 (0..limits.receives).map(|index| sends_end + index * limits.message_bytes).collect();
-            Buffers {
-                endpoint,
-                name,
-                arena: Arena::new(start..sends_end),
-                sends: 0,
-                unposted,
-                starved_since: [None; 2],
-            }
+            Buffers { arena: Arena::new(start..sends_end), sends: 0, unposted, starved_since: [None; 2] }
         });
         Ok(Self {
+            inject_bytes: if rules.injects && !has_rendezvous {
+                provider.inject_bytes().min(UNCACHED_BYTES - 1)
+            } else {
+                0
+            },
+            has_injected: false,
+            draft: Region::zeroed(UNCACHED_BYTES),
             domain,
             provider,
+            rules,
+            name,
             lanes,
             rendezvous,
             addresses: FxHashMap::default(),
@@ -136,7 +145,7 @@ impl Device {
         })
     }
 
-    /// Closes the endpoints and opens new ones. Nothing else gets back a buffer that waits for a peer which has failed.
+    /// Closes the endpoint and opens a new one. Nothing else gets back a buffer that waits for a peer which has failed.
     pub(super) fn renew(self) -> Result<Self, Error> {
         let Self { mut domain, provider, abandoned, .. } = self;
         let abandoned = abandoned + usize::from(!domain.cancel_receives());
@@ -152,15 +161,27 @@ impl Device {
         &self.provider
     }
 
-    pub(super) fn name(&self, lane: Lane) -> Name {
-        self.lanes[lane as usize].name
+    /// What another device needs in order to reach this one.
+    pub fn name(&self) -> Name {
+        self.name
+    }
+
+    /// The provider's last complaint.
+    pub(super) fn latest_error(&self) -> Option<Error> {
+        self.domain.latest_error()
+    }
+
+    /// Reads the errors that belong to no transfer. Returns whether the device has lost completions, and must be renewed.
+    pub(super) fn read_events(&mut self) -> bool {
+        self.domain.read_events();
+        self.domain.is_broken()
     }
 
     /// The address for a name, which is inserted when first needed.
     pub(super) fn address(&mut self, name: Name) -> Result<Address, Error> {
         if let Some(&address) = self.addresses.get(&name) {
             return Ok(address);
-        } else if self.addresses.len() == ADDRESSES {
+        } else if self.addresses.len() == PEER_NAMES * self.rules.peers {
             return Err(Error { call: "fi_av_insert", code: Errno::NOSPC.raw_os_error() });
         }
         let address = self.domain.insert(name)?;
@@ -178,6 +199,50 @@ impl Device {
         buffers.sends < SENDS && buffers.arena.has_room(HEADROOM_BYTES + bytes)
     }
 
+    /// The lane whose receives take a message of this `lane`.
+    #[inline]
+    pub(super) fn queue(&self, lane: Lane) -> Lane {
+        if self.rules.has_one_queue { Lane::Bulk } else { lane }
+    }
+
+    /// The longest message that goes by the provider's quickest protocol, and into how many such a write may be cut.
+    #[inline]
+    pub(super) fn quick_pieces(&self) -> (usize, usize) {
+        match self.rendezvous {
+            Some(_) => (PACKET_BYTES - PACKET_HEADER_BYTES, PACKET_PIECES),
+            None => (self.inject_bytes, self.rules.injected_pieces),
+        }
+    }
+
+    /// Whether a message of so many `bytes` may be [injected](Self::inject).
+    #[inline]
+    pub(super) fn can_inject(&self, bytes: usize) -> bool {
+        bytes <= self.inject_bytes
+    }
+
+    /// Whether it is this core's kernel that reads what is sent.
+    #[inline]
+    pub(super) fn is_in_kernel(&self) -> bool {
+        self.rules.has_sockets
+    }
+
+    pub(super) fn has_injected(&self) -> bool {
+        self.has_injected
+    }
+
+    /// Like [`send`](Self::send), but the message needs no room, and has no [`Event`].
+    #[inline]
+    pub(super) fn inject(
+        &mut self,
+        (lane, to): (Lane, Address),
+        bytes: usize,
+        fill: impl FnOnce(Span),
+    ) -> Result<(), Error> {
+        fill(Span { region: &self.draft, offset: 0, bytes });
+        self.has_injected = true;
+        self.domain.inject_from(&self.draft, bytes, to, self.queue(lane) as u64)
+    }
+
     /// Sends a message, which `fill` writes, for the stream with this `key`. There must be [room](Self::has_room).
     #[inline]
     pub(super) fn send(
@@ -187,15 +252,15 @@ impl Device {
         bytes: usize,
         fill: impl FnOnce(Span),
     ) -> Result<(), Error> {
-        let buffers = &mut self.lanes[lane as usize];
+        let (queue, buffers) = (self.queue(lane), &mut self.lanes[lane as usize]);
         let range = buffers.arena.take(HEADROOM_BYTES + bytes).expect("there is room");
         let offset = range.start + HEADROOM_BYTES;
-        fill(Span { region: self.domain.pool(buffers.endpoint), offset, bytes });
+        fill(Span { region: self.domain.pool(), offset, bytes });
         let (message, label) =
             (offset..offset + bytes, Label::Send { lane, range: range.clone(), key, bytes });
         let outcome = match &mut self.rendezvous {
             Some(rendezvous) => rendezvous.send(&mut self.domain, message, (lane, to), label),
-            None => self.domain.send(buffers.endpoint, message, to, lane as u64, label),
+            None => self.domain.send(message, to, queue as u64, label),
         };
         match outcome {
             Ok(()) => buffers.sends += 1,
@@ -206,8 +271,7 @@ impl Device {
 
     #[inline]
     pub(super) fn contents(&self, message: &Message) -> Span<'_> {
-        let region = self.domain.pool(self.lanes[message.lane as usize].endpoint);
-        Span { region, offset: message.start, bytes: message.bytes }
+        Span { region: self.domain.pool(), offset: message.start, bytes: message.bytes }
     }
 
     /// The buffer is posted again by the next poll, so that this does not delay the message's reader.
@@ -222,7 +286,7 @@ impl Device {
             while let Some(&start) = buffers.unposted.last() {
                 let (range, label) =
                     (start..start + LANES[lane as usize].message_bytes, Label::Receive { lane, start });
-                if self.domain.receive(buffers.endpoint, range, lane as u64, TAG_MASK, label).is_err() {
+                if self.domain.receive(range, lane as u64, TAG_MASK, label).is_err() {
                     break;
                 }
                 buffers.unposted.pop();
@@ -263,6 +327,7 @@ impl Device {
 
     /// Notes that data waits for a lane's buffers, or has not come. Returns whether the lane is [jammed](JAM_TIME).
     pub(super) fn note_wait(&mut self, lane: Lane, direction: Direction, now: Duration) -> bool {
+        let lane = if matches!(direction, Direction::In) { self.queue(lane) } else { lane };
         now >= *self.lanes[lane as usize].starved_since[direction as usize].get_or_insert(now) + JAM_TIME
     }
 

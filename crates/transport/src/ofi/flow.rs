@@ -13,7 +13,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
 use super::Context;
 use super::device::{Device, Direction, Message};
-use super::limits::{ANSWER_TIME, LANES, LAST_WORDS_TIME, LINGER_TIME, SENDS};
+use super::limits::{
+    ANSWER_TIME, LANES, LAST_WORDS_TIME, LINGER_TIME, SENDS, UNCACHED_BYTES, UNCONFIRMED_INJECTIONS,
+};
 use super::note::{Kind, NOTE_BYTES, Note};
 use super::receipts::Receipts;
 use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
@@ -79,6 +81,9 @@ pub struct Flow {
     /// The sends that have not completed, and their bytes.
     sends: usize,
     sending_bytes: usize,
+    /// How many messages have been injected since the peer confirmed one, and where the first of them ends.
+    injections: usize,
+    first_injection_end: u64,
     /// Whether some of the last write was refused.
     is_refused: bool,
     /// Whether the provider has put the last write off. Nothing announces when it will take one.
@@ -105,6 +110,8 @@ impl Flow {
             arrived: VecDeque::new(),
             sends: 0,
             sending_bytes: 0,
+            injections: 0,
+            first_injection_end: 0,
             is_refused: false,
             is_put_off: false,
             final_bytes: 0,
@@ -202,7 +209,7 @@ impl Flow {
     }
 
     fn offer(&self, cx: &Context) -> Option<Note> {
-        Some(Note::offer(&cx.secret, [cx.me, self.peer], self.key, cx.device.as_ref()?.name(self.lane)))
+        Some(Note::offer(&cx.secret, [cx.me, self.peer], self.key, cx.device.as_ref()?.name()))
     }
 
     /// Takes in the notes that have come.
@@ -229,14 +236,15 @@ impl Flow {
             (Kind::Offer, Outlet::Undecided { has_offered })
                 if note.is_genuine(&cx.secret, [self.peer, cx.me]) =>
             {
-                let is_admitted = cx.admits((self.peer, self.lane));
-                let Some(address) = cx
-                    .device
-                    .as_mut()
-                    .filter(|_| is_admitted)
-                    .and_then(|device| device.address(note.name).ok())
-                else {
-                    return self.decline(cx);
+                let is_admitted = cx.admits(self.peer);
+                let address = match cx.device.as_mut().filter(|_| is_admitted).map(|it| it.address(note.name))
+                {
+                    Some(Ok(address)) => address,
+                    Some(Err(error)) => {
+                        cx.warn_of_tcp(format_args!("cannot add a peer to libfabric ({error})"));
+                        return self.decline(cx);
+                    }
+                    None => return self.decline(cx),
                 };
                 self.outlet = Outlet::Fabric { address, key: note.key };
                 if !has_offered && let Some(offer) = self.offer(cx) {
@@ -290,11 +298,17 @@ impl Flow {
     pub fn write(&mut self, cx: &mut Context, parts: &[IoSlice], payload: Option<Span>) -> io::Result<usize> {
         let total_bytes =
             parts.iter().map(|part| part.len()).sum::<usize>() + payload.map_or(0, |it| it.bytes);
-        let mut sent_bytes = 0;
+        let (quick_bytes, pieces) = cx.device.as_ref().map_or((0, 0), Device::quick_pieces);
+        let piece_bytes = match quick_bytes.saturating_sub(HEADER_BYTES) {
+            room if total_bytes > room && total_bytes <= pieces * room => {
+                total_bytes.div_ceil(total_bytes.div_ceil(room))
+            }
+            _ => LANES[self.lane as usize].message_bytes - HEADER_BYTES,
+        };
+        let (mut sent_bytes, is_read_here) = (0, cx.device.as_ref().is_some_and(Device::is_in_kernel));
         while sent_bytes < total_bytes {
-            let bytes =
-                (total_bytes - sent_bytes).min(LANES[self.lane as usize].message_bytes - HEADER_BYTES);
-            if !self.send(cx, bytes, |room| gather(parts, payload, sent_bytes, room)) {
+            let bytes = (total_bytes - sent_bytes).min(piece_bytes);
+            if !self.send(cx, bytes, |room| gather(parts, payload, sent_bytes, room, is_read_here)) {
                 break;
             }
             sent_bytes += bytes;
@@ -316,25 +330,40 @@ impl Flow {
             return false;
         };
         let message_bytes = HEADER_BYTES + bytes;
-        if !self.is_within_share(message_bytes) {
+        if self.receipts.is_confirmed(self.first_injection_end) {
+            self.injections = 0;
+        }
+        let is_injected = device.can_inject(message_bytes) && self.injections < UNCONFIRMED_INJECTIONS;
+        if !is_injected && !self.is_within_share(message_bytes) {
             return false;
-        } else if !device.has_room(self.lane, message_bytes) {
+        } else if !is_injected && !device.has_room(self.lane, message_bytes) {
             cx.note_wait(self.lane, Direction::Out);
             return false;
         }
-        let counts = &mut self.receipts.counts;
+        let (counts, route) = (&mut self.receipts.counts, (self.lane, address));
         let header = MessageHeader { key, position: counts.written, received: counts.received };
-        let outcome = device.send((self.lane, address), self.key, message_bytes, |room| {
+        let fill = |room: Span| {
             room.region.write(room.offset, header.as_bytes());
             fill(Span { offset: room.offset + HEADER_BYTES, bytes, ..room });
-        });
+        };
+        let outcome = if is_injected {
+            device.inject(route, message_bytes, fill)
+        } else {
+            device.send(route, self.key, message_bytes, fill)
+        };
         self.is_put_off = outcome.is_err();
         match outcome {
             Ok(()) => {
                 counts.written += bytes as u64;
-                (self.sends, self.sending_bytes) = (self.sends + 1, self.sending_bytes + message_bytes);
-                cx.sends[self.lane as usize] += 1;
-                cx.has_worked = true;
+                (cx.sent_bytes, cx.has_worked) = (cx.sent_bytes + bytes as u64, true);
+                if !is_injected {
+                    (self.sends, self.sending_bytes) = (self.sends + 1, self.sending_bytes + message_bytes);
+                    cx.sends[self.lane as usize] += 1;
+                } else if self.injections == 0 {
+                    (self.injections, self.first_injection_end) = (1, counts.written);
+                } else {
+                    self.injections += 1;
+                }
             }
             Err(error) if error.is_transient() => {}
             Err(_) => self.end(),
@@ -456,7 +485,7 @@ impl Flow {
 
 /// Fills `room` with what follows the first `skipped` bytes of `parts` and then `payload`.
 #[inline]
-fn gather(parts: &[IoSlice], payload: Option<Span>, mut skipped: usize, room: Span) {
+fn gather(parts: &[IoSlice], payload: Option<Span>, mut skipped: usize, room: Span, is_read_here: bool) {
     let mut filled = 0;
     for part in parts {
         let rest = part.get(skipped..).unwrap_or_default();
@@ -465,6 +494,12 @@ fn gather(parts: &[IoSlice], payload: Option<Span>, mut skipped: usize, room: Sp
         (skipped, filled) = (skipped.saturating_sub(part.len()), filled + taken);
     }
     if let Some(Span { region, offset, .. }) = payload {
-        region.copy_to(offset + skipped, room.region, room.offset + filled, room.bytes - filled);
+        let (from, to, bytes) = (offset + skipped, room.offset + filled, room.bytes - filled);
+        if is_read_here || bytes < UNCACHED_BYTES {
+            region.copy_to(from, room.region, to, bytes);
+        } else {
+            region.stream_to(from, room.region, to, bytes);
+            shoal_os::store_fence();
+        }
     }
 }

@@ -32,34 +32,42 @@ pub const POOL_BYTES: usize = LANES[0].pool_bytes() + LANES[1].pool_bytes();
 
 /// The longest packet of the [rendezvous](super::rendezvous). `ofi_rxm` pins 2,048 buffers of this size.
 pub const PACKET_BYTES: usize = 512;
+/// A write goes as up to so many packets, which is a halo of 4 KiB. More would cost as much as the rendezvous's two further trips.
+pub const PACKET_PIECES: usize = 10;
 /// How many receives are posted for packets. More wait in the provider.
 pub const PACKET_RECEIVES: usize = 32;
 /// The rendezvous gives a message up once the provider has put it off for this long.
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The least limit on locked memory with which an adapter is used. It covers the provider's own buffers too.
-pub const LOCKED_BYTES: u64 = 8 << 20;
-
 /// How many sends of one lane may be incomplete. One stream may have half.
 pub const SENDS: usize = 64;
+/// How many messages a stream injects before the peer has confirmed any. Nothing else would keep a paused peer from filling the
+/// provider's queue.
+pub const UNCONFIRMED_INJECTIONS: usize = 32;
+/// A message of this length is stored past the caches. Whatever reads it is not this core, and would have to take each line from it.
+pub const UNCACHED_BYTES: usize = 8 << 10;
 /// How many operations an adapter's queue for one peer holds.
 pub const PEER_SENDS: usize = 15;
 /// The most that Shoal puts in all those queues: each send, and for each receive buffer a read and its acknowledgement.
 pub const ADAPTER_SENDS: usize = LANES.len() * SENDS + 2 * (LANES[0].receives + LANES[1].receives);
 
-/// The most *routes*, which are pairs of a peer and a lane, on which a process uses libfabric. A provider keeps a connection
-/// for each, so further ones get TCP.
-pub const ROUTES: usize = 1024;
-/// The most names in the address vector. A peer that has renewed its device has new ones.
-pub const ADDRESSES: usize = 2 * ROUTES;
+/// The most peers with which a process uses a provider that keeps a connection for each. Further ones get TCP.
+pub const CONNECTED_PEERS: usize = 1024;
+/// A provider is not used if it would have files for fewer.
+pub const LEAST_PEERS: usize = 2;
+/// How many names the address vector may get for each peer. One that has renewed its device, or replaces a failed one, has a new
+/// name. None is removed, since a provider may still have transfers for it.
+pub const PEER_NAMES: usize = 2;
 
 /// The descriptors that a provider on TCP sockets takes before it has any peer.
 pub const PROVIDER_FILES: u64 = 24;
-/// What it may take for each route. While both ends connect at once there are two sockets.
-pub const ROUTE_FILES: u64 = 2;
+/// What it may take for each peer. While both ends connect at once there are two sockets.
+pub const PEER_FILES: u64 = 2;
 
 /// How often a process that keeps polling looks at its sockets too, while no data goes by them.
 pub const SOCKET_INTERVAL: Duration = Duration::from_micros(50);
+/// How often it empties the provider's event queue.
+pub const EVENT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A peer whose host has taken a query is not running if it has not answered after this long.
 pub const ANSWER_TIME: Duration = Duration::from_millis(150);

@@ -7,6 +7,7 @@
 //! Only a channel's direct path is treated so. Every detour is plain TCP, so falling back to TCP is one more detour.
 //! docs/design/libfabric.md has the protocol.
 
+mod adapters;
 mod arena;
 mod check;
 mod device;
@@ -16,8 +17,10 @@ mod note;
 mod provider;
 mod receipts;
 mod rendezvous;
+mod rules;
 
 use std::cell::Cell;
+use std::fmt;
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -28,13 +31,15 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 use zerocopy::IntoBytes;
 
-pub use self::device::Device;
+pub use self::adapters::{Adapter, adapters};
+pub use self::device::{Device, Name};
 use self::device::{Direction, Event};
 use self::flow::{Flow, HEADER_BYTES, MessageHeader, Outlet};
 use self::limits::{
-    LINGER_TIME, LONG_JAM_TIME, LONGEST_SLEEP, QUIET_TIME, RENEWAL_INTERVAL, SHORTEST_SLEEP, SOCKET_INTERVAL,
+    EVENT_INTERVAL, LAST_WORDS_TIME, LINGER_TIME, LONG_JAM_TIME, LONGEST_SLEEP, QUIET_TIME, RENEWAL_INTERVAL,
+    SHORTEST_SLEEP, SOCKET_INTERVAL,
 };
-pub use self::provider::Unavailable;
+pub use self::provider::{Unavailable, Wish};
 use crate::directory::{Directory, Secret};
 use crate::link::{Connect, Ending, Interest, Link, Receipt, Span, Token};
 use crate::tcp::Tcp;
@@ -53,17 +58,20 @@ pub(crate) enum Stream {
 /// What all of a process's flows share.
 struct Context {
     tcp: Tcp,
-    /// `None` if it could not be renewed. All new streams are then plain TCP.
+    /// `None` if the process cannot reach the job by libfabric, or could not renew it. All new streams are then plain TCP.
     device: Option<Device>,
     me: Process,
     secret: Secret,
-    /// The peers and lanes that have been offered the device, and how many may be. A provider never lets go of one.
-    routes: FxHashSet<(Process, Lane)>,
-    most_routes: usize,
+    /// The live peers that have been offered the device, and how many may be.
+    peers: FxHashSet<Process>,
+    most_peers: usize,
+    warn: fn(String),
+    has_warned_of_tcp: bool,
     /// How many flows are plain TCP.
     tcp_flows: usize,
     /// The incomplete sends on each lane, without those of flows that have been closed.
     sends: [usize; 2],
+    sent_bytes: u64,
     is_jammed: bool,
     /// Whether a message has left, or a stream has begun, since the last poll.
     has_worked: bool,
@@ -73,11 +81,22 @@ struct Context {
 
 impl Context {
     /// Whether a stream may use the device. If not, it is plain TCP.
-    fn admits(&mut self, route: (Process, Lane)) -> bool {
-        if self.routes.len() < self.most_routes {
-            self.routes.insert(route);
+    fn admits(&mut self, peer: Process) -> bool {
+        if self.peers.len() < self.most_peers {
+            self.peers.insert(peer);
+        } else if self.device.is_some() && !self.peers.contains(&peer) {
+            let count = self.most_peers;
+            self.warn_of_tcp(format_args!("has room for only {count} peers on libfabric"));
         }
-        self.routes.contains(&route)
+        self.peers.contains(&peer)
+    }
+
+    /// Says, once, why some of the process's peers get TCP.
+    #[cold]
+    fn warn_of_tcp(&mut self, reason: fmt::Arguments) {
+        if !std::mem::replace(&mut self.has_warned_of_tcp, true) {
+            (self.warn)(format!("process {} {reason}, so further ones get TCP", self.me));
+        }
     }
 
     /// Notes that data waits for the buffers of a lane, and returns whether the device is jammed.
@@ -93,7 +112,6 @@ pub(crate) struct Ofi {
     cx: Context,
     directory: Arc<Directory>,
     poller: Poller,
-    warn: fn(String),
     flows: FxHashMap<u64, Box<Flow>>,
     /// The keys of the flows that may be [active](Flow::is_active).
     active: FxHashSet<u64>,
@@ -103,6 +121,9 @@ pub(crate) struct Ofi {
     /// Whether the provider's next work must wake the service thread.
     has_urgent_flows: bool,
     sockets_polled_at: Cell<Duration>,
+    events_read_at: Duration,
+    /// Whether the device has lost completions.
+    is_broken: bool,
     worked_at: Duration,
     /// When an operation last completed.
     heard_at: Duration,
@@ -113,32 +134,36 @@ pub(crate) struct Ofi {
 }
 
 impl Ofi {
-    pub(crate) fn new(tcp: Tcp, device: Device, warn: fn(String)) -> Self {
+    pub(crate) fn new(tcp: Tcp, device: Option<Device>, warn: fn(String)) -> Self {
         let (directory, poller, me, secret) =
             (tcp.directory.clone(), tcp.poller.clone(), tcp.me, tcp.secret.clone());
         Self {
             cx: Context {
                 tcp,
-                routes: FxHashSet::default(),
-                most_routes: provider::most_routes(device.provider()),
-                device: Some(device),
+                peers: FxHashSet::default(),
+                most_peers: device.as_ref().map_or(0, |it| provider::most_peers(it.provider())),
+                warn,
+                has_warned_of_tcp: false,
+                device,
                 me,
                 secret,
                 tcp_flows: 0,
                 sends: [0; 2],
+                sent_bytes: 0,
                 is_jammed: false,
                 has_worked: false,
                 drained_at: Duration::ZERO,
             },
             directory,
             poller,
-            warn,
             flows: FxHashMap::default(),
             active: FxHashSet::default(),
             events: Vec::new(),
             watched: Cell::new(Events::NONE),
             has_urgent_flows: false,
             sockets_polled_at: Cell::default(),
+            events_read_at: Duration::ZERO,
+            is_broken: false,
             worked_at: Duration::ZERO,
             heard_at: Duration::ZERO,
             draining_since: None,
@@ -271,6 +296,7 @@ impl Ofi {
     fn renew_device(&mut self, now: Duration) {
         // A slow link jams it too, and would cost one device after another.
         let is_hopeless = self.draining_since.is_some()
+            || self.is_broken
             || self.lost_peer_at.is_some_and(|time| now < time + LONG_JAM_TIME)
             || self.cx.device.as_ref().is_some_and(|device| device.has_waited(LONG_JAM_TIME, now));
         if !is_hopeless || self.renewed_at.is_some_and(|time| now < time + RENEWAL_INTERVAL) {
@@ -283,10 +309,11 @@ impl Ofi {
             return;
         }
         (self.renewed_at, self.draining_since, self.cx.is_jammed) = (Some(now), None, false);
+        self.is_broken = false;
         self.watch_device(Events::NONE);
         match self.cx.device.take().map(Device::renew).transpose() {
             Ok(device) => self.cx.device = device,
-            Err(error) => (self.warn)(format!(
+            Err(error) => (self.cx.warn)(format!(
                 "process {} has lost RDMA ({error}), so its data now goes by TCP",
                 self.cx.me
             )),
@@ -299,8 +326,14 @@ impl Link for Ofi {
 
     /// Waits briefly for the last sends, which no kernel would finish, and closes the device.
     fn finish(&mut self) {
-        let deadline = monotonic_time() + LINGER_TIME;
-        while self.cx.device.as_ref().is_some_and(Device::is_sending) && monotonic_time() < deadline {
+        let start = monotonic_time();
+        // Nothing says when an injected message has left.
+        let wait = |device: &Device| match device.is_sending() {
+            true => LINGER_TIME,
+            false if device.has_injected() => LAST_WORDS_TIME,
+            false => Duration::ZERO,
+        };
+        while self.cx.device.as_ref().is_some_and(|device| monotonic_time() < start + wait(device)) {
             self.poll_device(monotonic_time());
             std::thread::yield_now();
         }
@@ -312,7 +345,7 @@ impl Link for Ofi {
         let socket = self.cx.tcp.connect(peer, lane, connect)?;
         let may_offer = !matches!(connect, Connect::OnRail(_))
             && self.directory.node_of(peer) != self.directory.node_of(self.cx.me)
-            && self.cx.admits((peer, lane));
+            && self.cx.admits(peer);
         Ok(self.add_flow(socket, (peer, lane), Outlet::Hello { may_offer }))
     }
 
@@ -424,7 +457,20 @@ impl Link for Ofi {
         }
     }
 
-    fn note_lost_peer(&mut self) {
+    fn can_wake(&self) -> bool {
+        self.cx.device.as_ref().is_none_or(|device| device.wait_fd().is_some())
+    }
+
+    fn rdma_bytes(&self) -> u64 {
+        self.cx.sent_bytes
+    }
+
+    fn rdma_error(&self) -> Option<String> {
+        Some(self.cx.device.as_ref()?.latest_error()?.to_string())
+    }
+
+    fn note_lost_peer(&mut self, peer: Process) {
+        self.cx.peers.remove(&peer);
         self.lost_peer_at = Some(monotonic_time());
     }
 
@@ -470,6 +516,11 @@ impl Link for Ofi {
         if self.cx.tcp_flows > 0 || now >= self.sockets_polled_at.get() + SOCKET_INTERVAL {
             self.sockets_polled_at.set(now);
             self.poll_sockets(ready);
+            if now >= self.events_read_at + EVENT_INTERVAL {
+                self.events_read_at = now;
+                self.is_broken = self.cx.device.as_mut().is_some_and(Device::read_events);
+                self.cx.is_jammed |= self.is_broken;
+            }
         }
         if self.cx.is_jammed {
             self.renew_device(now);

@@ -46,6 +46,12 @@ impl Receipts {
         }
     }
 
+    /// Whether the peer is known to have so many bytes.
+    #[inline]
+    pub fn is_confirmed(&self, bytes: u64) -> bool {
+        self.confirmed >= bytes
+    }
+
     /// Whether the peer's last note told of bytes on their way, and none has come since.
     pub fn is_starved(&self) -> bool {
         self.last_note.written > self.counts.received && self.last_note.received == self.counts.received

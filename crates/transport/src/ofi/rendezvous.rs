@@ -26,9 +26,6 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 use super::device::{Label, Name};
 use super::limits::{LANES, PACKET_BYTES, PACKET_RECEIVES, POOL_BYTES, REFUSAL_TIMEOUT};
 
-/// Both lanes share it.
-const ENDPOINT: usize = 0;
-
 /// What a send needs in the pool before its message.
 pub const PACKET_HEADER_BYTES: usize = size_of::<PacketHeader>();
 
@@ -150,13 +147,13 @@ impl Rendezvous {
             lane: lane as u16,
             bytes: message.len() as u32,
             id: self.last_id,
-            source: domain.remote_address(ENDPOINT, message.start),
+            source: domain.remote_address(message.start),
         };
         if header.kind == Kind::Inline {
-            domain.pool(ENDPOINT).write(packet.start, header.as_bytes());
-            return domain.send(ENDPOINT, packet, to, 0, label);
+            domain.pool().write(packet.start, header.as_bytes());
+            return domain.send(packet, to, 0, label);
         }
-        domain.inject(ENDPOINT, header.as_bytes(), to, 0)?;
+        domain.inject(header.as_bytes(), to, 0)?;
         self.sends.insert(header.id, label);
         Ok(())
     }
@@ -170,7 +167,7 @@ impl Rendezvous {
         ended: &mut Vec<Completion<Label>>,
     ) {
         while let Some(&start) = self.unposted.last()
-            && domain.receive(ENDPOINT, start..start + PACKET_BYTES, 0, 0, Label::Packet { start }).is_ok()
+            && domain.receive(start..start + PACKET_BYTES, 0, 0, Label::Packet { start }).is_ok()
         {
             self.unposted.pop();
         }
@@ -198,9 +195,7 @@ impl Rendezvous {
                 kind: Kind::Done,
                 ..message.header
             };
-            domain
-                .inject(ENDPOINT, done.as_bytes(), message.sender, 0)
-                .is_err_and(|error| message.should_retry(error))
+            domain.inject(done.as_bytes(), message.sender, 0).is_err_and(|error| message.should_retry(error))
         });
         for (lane, free) in [Lane::Small, Lane::Bulk].into_iter().zip(free) {
             self.fill_buffers(domain, lane, free, ended);
@@ -210,7 +205,7 @@ impl Rendezvous {
     /// Returns the send that the packet completes, if it is a `Done`.
     #[inline]
     fn take_packet(&mut self, domain: &Domain<Label>, packet: Range<usize>) -> Option<Completion<Label>> {
-        let (pool, mut header) = (domain.pool(ENDPOINT), [0; PACKET_HEADER_BYTES]);
+        let (pool, mut header) = (domain.pool(), [0; PACKET_HEADER_BYTES]);
         let inline_bytes =
             packet.len().checked_sub(PACKET_HEADER_BYTES).filter(|_| packet.len() <= PACKET_BYTES)?;
         pool.read(packet.start, &mut header);
@@ -249,7 +244,7 @@ impl Rendezvous {
                     continue;
                 }
                 Waiting::Inline(_, contents) => {
-                    domain.pool(ENDPOINT).write(start, contents);
+                    domain.pool().write(start, contents);
                     ended.push(Completion {
                         label: Label::Receive { lane, start },
                         bytes: Some(contents.len()),
@@ -259,7 +254,7 @@ impl Rendezvous {
                 Waiting::Announced(message) => {
                     let range = start..start + message.header.bytes as usize;
                     let label = Label::Read { lane, start, message: *message };
-                    match domain.read(ENDPOINT, range, (message.sender, message.header.source), label) {
+                    match domain.read(range, (message.sender, message.header.source), label) {
                         Ok(()) => _ = free.pop(),
                         Err(error) if message.should_retry(error) => {
                             put_off.push(message.header.from);

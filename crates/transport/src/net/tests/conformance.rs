@@ -7,7 +7,7 @@ use shoal_wire::Transfer;
 
 use super::*;
 use crate::channel::limits::{HURRY_AFTER, RDMA_BACKLOGS};
-use crate::ofi::{Device, Ofi};
+use crate::ofi::{Device, Name, Ofi, Wish};
 
 const POISON: u8 = 0xdb;
 
@@ -15,11 +15,12 @@ const POISON: u8 = 0xdb;
 const BY_RENDEZVOUS: &str = "net;ofi_rxm";
 
 fn device(provider: &str) -> Device {
-    Device::open(Some(provider), Ipv4Addr::LOCALHOST.into()).expect("tests/install.sh installs libfabric")
+    let wish = Wish { provider: Some(provider), addresses: &[Ipv4Addr::LOCALHOST.into()], ..Wish::default() };
+    Device::open(wish).expect("tests/install.sh installs libfabric")
 }
 
 fn ofi(tcp: Tcp, provider: &str) -> Ofi {
-    Ofi::new(tcp, device(provider), |text| panic!("{text}"))
+    Ofi::new(tcp, Some(device(provider)), |text| panic!("{text}"))
 }
 
 /// A frame that took a detour would have been carried by TCP, so there must be no warning.
@@ -199,12 +200,12 @@ fn a_strangers_messages_by_libfabric_change_nothing() {
 fn strangers_change_nothing(provider: &'static str) {
     thread_local!(static PROVIDER: Cell<&str> = const { Cell::new("") });
 
-    thread_local!(static NAMES: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    thread_local!(static NAMES: Cell<Name> = const { Cell::new([0; 64]) });
     PROVIDER.set(provider);
     let mut members = job_on(2, None, private_copy, |tcp| {
         let device = device(PROVIDER.get());
-        NAMES.set(device.names());
-        Ofi::new(tcp, device, drop)
+        NAMES.set(device.name());
+        Ofi::new(tcp, Some(device), drop)
     });
     let send_on_both_lanes = |members: &mut [Member<Ofi>]| {
         members[0].send(1, Lane::Small, 8);
@@ -213,7 +214,7 @@ fn strangers_change_nothing(provider: &'static str) {
     };
     send_on_both_lanes(&mut members);
     let strangers = [(); 3].map(|()| {
-        let (stranger, victim) = (device(provider), vec![NAMES.with_borrow(Vec::clone); 7]);
+        let (stranger, victim) = (device(provider), [NAMES.get(); 7]);
         std::thread::spawn(move || stranger.check(&victim, 5 * A_WHILE))
     });
     run_until(&mut members, |_| strangers.iter().all(|stranger| stranger.is_finished()));
