@@ -20,6 +20,8 @@ use super::limits::{
 /// What start-up knows of a process's place.
 #[derive(Clone, Copy)]
 pub struct Surroundings {
+    /// Whether frames from other nodes end a sleep at once.
+    pub can_be_woken: bool,
     pub hop: Duration,
     /// Ranks to a core.
     pub crowding: usize,
@@ -50,6 +52,8 @@ pub struct Backoff {
     is_exhausted: bool,
 
     has_long_hops: bool,
+    /// Whether frames would not end a sleep, so that a waiter on a core of its own takes none.
+    is_unwakeable: bool,
     may_own_core: bool,
     pub is_idle_spare: bool,
     home: Option<Home>,
@@ -61,6 +65,7 @@ pub struct Backoff {
 impl Backoff {
     pub fn set_surroundings(&mut self, surroundings: Surroundings) {
         self.has_long_hops = surroundings.hop >= LONG_HOP;
+        self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
     }
 
@@ -146,7 +151,8 @@ impl Backoff {
         }
         let waited = now - *self.first_yield.get_or_insert(now);
         self.waited = waited;
-        let stays_awake = may_sleep && self.owns_core() && waited < OWN_CORE_YIELD_TIME;
+        let stays_awake =
+            may_sleep && self.owns_core() && (self.is_unwakeable || waited < OWN_CORE_YIELD_TIME);
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME && !stays_awake;
         if waited >= LONGEST_YIELD_TIME && !stays_awake {
             self.is_exhausted = true;
@@ -183,8 +189,14 @@ mod tests {
         Backoff { spins: SPIN_PASSES, first_yield, is_crowded, ..Backoff::default() }
     }
 
-    const ROOMY: Surroundings =
-        Surroundings { hop: Duration::from_millis(1), crowding: 1, locals: 2, cores: 3, quota_cores: None };
+    const ROOMY: Surroundings = Surroundings {
+        can_be_woken: true,
+        hop: Duration::from_millis(1),
+        crowding: 1,
+        locals: 2,
+        cores: 3,
+        quota_cores: None,
+    };
     const NEAR: Surroundings = Surroundings { hop: Duration::from_micros(50), cores: 2, ..ROOMY };
 
     /// After how many milliseconds a waiter first sleeps. It yields once a microsecond, and `stall` says for how long it
@@ -192,7 +204,7 @@ mod tests {
     fn sleeps_after_ms(surroundings: Surroundings, stall: (Duration, bool)) -> u128 {
         let (mut backoff, mut now, mut preemptions) = (Backoff::default(), Instant::now(), 0);
         backoff.set_surroundings(surroundings);
-        for micros in 1.. {
+        for micros in 1..2_000_000 {
             backoff.give_way(true, now, || preemptions);
             if backoff.is_drowsy() || backoff.is_exhausted() {
                 break;
@@ -212,6 +224,13 @@ mod tests {
                 assert!((250..255).contains(&sleeps_after_ms(surroundings, stall)));
             }
         }
+    }
+
+    #[test]
+    fn a_rank_that_frames_would_not_wake_sleeps_only_on_a_shared_core() {
+        let unwakeable = Surroundings { can_be_woken: false, ..NEAR };
+        assert_eq!(sleeps_after_ms(unwakeable, (Duration::ZERO, false)), 1999);
+        assert_eq!(sleeps_after_ms(unwakeable, (Duration::from_millis(1), true)), 10);
     }
 
     #[test]

@@ -157,6 +157,7 @@ impl Runtime {
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
         state.backoff.set_surroundings(Surroundings {
+            can_be_woken: state.engine.fabric().can_wake(),
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,
@@ -311,11 +312,8 @@ impl Runtime {
                 continue;
             }
             if state.backoff.is_exhausted() && !state.is_stopped {
-                if state.may_park() {
-                    state = self.park(state);
-                    continue;
-                }
-                state.backoff.renew();
+                state = self.park(state);
+                continue;
             }
             if state.pass(Some(&self.lock)) {
                 thread::yield_now();

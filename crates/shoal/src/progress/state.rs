@@ -130,16 +130,6 @@ impl State {
         should_yield
     }
 
-    /// Whether a caller that has waited long may sleep. Where frames would not wake it, a worker keeps polling on a core of its own.
-    #[cold]
-    pub fn may_park(&mut self) -> bool {
-        self.engine.fabric().can_wake()
-            || self.backoff.is_crowded()
-            || self.engine.config().machine.crowding > 1
-            || self.engine.world().is_none()
-            || crate::link::is_keeper()
-    }
-
     #[inline]
     fn may_sleep(&mut self) -> bool {
         (self.backoff.is_drowsy() || self.has_poller()) && self.parked.is_empty()
