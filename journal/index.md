@@ -95,6 +95,8 @@
 - [interface](interface.md): the C ABI is generated from one table.
 - [names](names.md): the code has the field's words, and a script that followed definitions put them there.
 - [libfabric](libfabric.md): RDMA carries the bytes of streams that begin as TCP, so the channels stay as they are.
+- [libfabric-providers](libfabric-providers.md): nineteen wrong assumptions about Slingshot, EFA and the rest, and a shim that enforces their rules.
+- [libfabric-frames](libfabric-frames.md): what a message costs over the `shm` provider, beside MPICH and beside the bare provider.
 - [layers](layers.md): crates and the engine's folders import only downwards, and a test holds them to the drawing.
 - [transport-interface](transport-interface.md): the fabric is a few traits, and a transport may hold a buffer until an event gives it back.
 - [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use shoal_tests::{Job, Program, Run, built};
+use shoal_tests::{Job, Program, Run, built, repository};
 
 const POSES: [&str; 2] = ["cxi", "efa"];
 
@@ -81,6 +81,15 @@ fn a_dying_peer_gives_errors_in_time_and_aborts_nobody() {
 fn a_queue_that_overflows_costs_an_endpoint_and_no_data() {
     let job = Program::test("fabric").job("main_job").layout("2x1").env("OVERRUN", "1");
     strictly(job, "efa").run().assert_passed();
+}
+
+#[test]
+fn ranks_on_different_networks_of_slingshots_use_tcp_and_say_so() {
+    let wrapper = format!("sh {}/tests/programs/each_rank_has_its_network.sh", repository().display());
+    let job = strictly(Program::test("fabric").job("main_job").layout("2x1").options(&wrapper), "cxi");
+    let run = job.env("SHOAL_TRANSPORT", "auto:cxi").run();
+    run.assert_passed();
+    assert_eq!(run.stderr.matches("is on another job's network").count(), 1, "{run}");
 }
 
 #[test]

@@ -156,8 +156,9 @@ impl Runtime {
         let me = state.engine.config().me;
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
+        let can_be_woken = state.engine.fabric().can_wake();
         state.backoff.set_surroundings(Surroundings {
-            can_be_woken: state.engine.fabric().can_wake(),
+            can_be_woken,
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,
