@@ -432,19 +432,13 @@ impl<T> Domain<T> {
             let (mut kind, mut event, mut entry) = (0, [0_usize; 64], abi::EqErrEntry::default());
             let (room, bytes) = (event.as_mut_ptr().cast(), size_of_val(&event));
             // SAFETY: the queue is open, and there is so much room.
-            match check(
-                "fi_eq_read",
-                watched(|| unsafe { ((*(*eq).ops).read)(eq, &raw mut kind, room, bytes, 0) }),
-            ) {
-                Ok(_) => {}
-                // SAFETY: there is room for the entry, which asks for no further data.
-                Err(Error { code: abi::FI_EAVAIL, .. })
-                    if unsafe { ((*(*eq).ops).readerr)(eq, &raw mut entry, 0) } > 0 =>
-                {
-                    self.note(Error { call: "the endpoint", code: entry.err.saturating_abs() });
-                }
-                Err(_) => return,
+            let read = || unsafe { ((*(*eq).ops).read)(eq, &raw mut kind, room, bytes, 0) };
+            let Err(error) = check("fi_eq_read", watched(read)) else { continue };
+            // SAFETY: there is room for the entry, which asks for no further data.
+            if error.code != abi::FI_EAVAIL || unsafe { ((*(*eq).ops).readerr)(eq, &raw mut entry, 0) } <= 0 {
+                return;
             }
+            self.note(Error { call: "the endpoint", code: entry.err.saturating_abs() });
         }
     }
 
