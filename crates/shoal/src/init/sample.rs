@@ -58,7 +58,8 @@ mod tests {
     #[test]
     fn one_nodes_refusal_leaves_the_others_their_single_copy() {
         let resident = Resident { process: 0, port: 0, pid: 0, sample: None, program: None, provider: None };
-        let record = |&fetching| Record { fetching, residents: vec![resident; 2], ..Record::default() };
+        let record =
+            |&fetching: &Fetching| Record { fetching, residents: vec![resident; 2], ..Record::default() };
         let is_planned = |nodes: &[Fetching]| Fetching::is_planned(&Vec::from_iter(nodes.iter().map(record)));
         assert!(is_planned(&[Works, Refused]));
         assert!(!is_planned(&[Refused, Works, Refused]) && !is_planned(&[Works, Works, Off]));
