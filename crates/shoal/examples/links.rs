@@ -127,7 +127,7 @@ fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Box<dyn Ne
         let board = board.as_ref().map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned()?));
         let (directory, secret) = (directory.clone(), secret.clone());
         NetworkSetup { endpoint, me, directory, secret, emulated_network: board.transpose()?, warn: drop }
-            .open(None)
+            .open(shoal::net::Carrier::Tcp)
     };
     endpoints.into_iter().enumerate().map(network).collect()
 }
