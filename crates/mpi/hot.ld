@@ -16,7 +16,7 @@ SECTIONS {
     *(.text.*4coll5plans*7look_up17h*)
 
     /* What a leader runs to send and receive a datagram. */
-    *(.text.*4coll10short_path*10send_short17h* .text.*4coll10short_path*13deliver_short17h*)
+    *(.text.*4coll8executor*4send17h* .text.*4coll8executor*12post_receive17h* .text.*4coll10short_path*13deliver_short17h*)
     *(.text.*15extend_checksum17h* .text.*3crc4wide* .text.*3crc8checksum17h* .text.*22crc32_iscsi_small_fast17h*)
     *(.text.*..Transport*4send17h* .text.*..Transport*6gather17h* .text.*..Transport*10next_event17h*)
     *(.text.*7channel*9end_burst17h* .text.*7channel*9send_from17h* .text.*7channel5table*6update17h*)

@@ -17,6 +17,9 @@ pub struct Request {
 }
 
 impl Request {
+    /// Stands in for the request of a call on the short path, which has none. It is never pending.
+    pub(crate) const NONE: Self = Self { index: usize::MAX, serial: u64::MAX };
+
     /// How many requests the process had made before it.
     #[inline]
     pub fn serial(self) -> u64 {

@@ -1,4 +1,8 @@
 //! Runs the steps of one plan.
+//!
+//! There is one interpreter, which is compiled twice. The copy with `IS_SHORT` serves the [short path](super::short_path). Its
+//! calls have no request, guard, staging, pacing or user's operation, so the compiler leaves all that out, and the rest
+//! fits a few pages.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -28,7 +32,7 @@ pub(super) struct Unexpected<M> {
 }
 
 /// The memory that a plan's buffer offsets refer to in one call.
-pub(super) struct Spaces<'a, F: Fabric> {
+pub(super) struct Spaces<'a, F: Fabric, const IS_SHORT: bool = false> {
     /// By [`Space`].
     pub memory: [Option<&'a F::Region>; 4],
     /// Where the guarded data starts, and its guards.
@@ -73,13 +77,14 @@ impl<M: Clone> Source<'_, M> {
     }
 }
 
-impl<'a, F: Fabric> Spaces<'a, F> {
+impl<'a, F: Fabric, const IS_SHORT: bool> Spaces<'a, F, IS_SHORT> {
     /// The part of the guarded data that `bytes` at `place` cover, counted from its start. `None` if they cover none,
     /// or if the program's call is still making the guards.
     #[inline(always)]
     fn guarded_part(&self, place: BufferOffset, bytes: usize) -> Option<Range<usize>> {
-        let (start, guards) =
-            self.guarded.filter(|(start, guards)| start.space == place.space && guards.are_made())?;
+        let (start, guards) = self
+            .guarded
+            .filter(|(start, guards)| !IS_SHORT && start.space == place.space && guards.are_made())?;
         let [from, to] = [place.offset, place.offset + bytes].map(|at| at.saturating_sub(start.offset));
         Some(from..to.min(guards.bytes)).filter(|part| !part.is_empty())
     }
@@ -167,8 +172,10 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         Ok(())
     }
 
+    #[inline(always)]
     fn at(&self, place: BufferOffset) -> At<'a, F::Region> {
-        if let Some((start, Staging { mapped, .. })) = self.staging
+        if !IS_SHORT
+            && let Some((start, Staging { mapped, .. })) = self.staging
             && place.space == Space::Shared
             && place.offset >= *start
         {
@@ -194,7 +201,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
     ) {
         if bytes > 0 {
             self.writing(worker, to, bytes, |worker, at| {
-                match is_output_uncached && to.space == Space::Output {
+                match !IS_SHORT && is_output_uncached && to.space == Space::Output {
                     true => worker.copy_uncached(payload, at, bytes),
                     false => worker.fabric.copy(payload, at, bytes),
                 }
@@ -208,22 +215,33 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         u64::from_le_bytes(stamp)
     }
 
+    #[inline(always)]
     fn operator(&self) -> &'a OperatorOf<F> {
-        self.operator.expect("a reduction has an operator")
+        let operator = self.operator.expect("a reduction has an operator");
+        assert!(!IS_SHORT || matches!(operator, Operator::Predefined(_)), "a user's operation is not let in");
+        operator
     }
 
+    #[inline(always)]
     fn counter_value(&self, mark: usize, peer_table: &PeerTable) -> Result<u64, Failure> {
-        let value = counter_value(self.signature.number(), self.stage, mark);
+        let value = counter_value(self.signature.number(), if IS_SHORT { 0 } else { self.stage }, mark);
         value.ok_or_else(|| peer_table.blame(peer_table.rank, Cause::TooManyRounds))
     }
 }
 
-pub(super) struct Context<'a, F: Fabric> {
+pub(super) struct Context<'a, F: Fabric, const IS_SHORT: bool = false> {
     pub worker: &'a mut Worker<F>,
     pub peer_table: &'a mut PeerTable,
     pub unexpected: &'a mut Vec<Unexpected<F::Region>>,
-    pub spaces: Spaces<'a, F>,
+    pub spaces: Spaces<'a, F, IS_SHORT>,
     pub lane: Lane,
+}
+
+impl<F: Fabric, const IS_SHORT: bool> Context<'_, F, IS_SHORT> {
+    #[inline(always)]
+    fn is_bulk(&self) -> bool {
+        !IS_SHORT && self.lane == Lane::Bulk
+    }
 }
 
 /// A plan and how far it has got. It is kept between calls, so that a repeated call allocates nothing.
@@ -448,16 +466,16 @@ pub(super) struct StrandState<M> {
     /// `None` if the strand has given all its steps to `steps`, so that they are not held twice.
     pub strand: Option<Strand>,
     rounds: usize,
-    pub locals: usize,
+    locals: usize,
     is_output_uncached: bool,
-    pub counter: BufferOffset,
+    counter: BufferOffset,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
     written: Option<usize>,
     pub steps: Vec<Step>,
     pub next: usize,
     /// At an `Await`: how many of its ranks have been seen.
-    pub ready: usize,
+    ready: usize,
     /// At a `Send`, a `Fetch` or a `Copy`: how much of it has been done.
     done_bytes: usize,
     /// Where the [awaiter](Strand::awaiter) is among the plan's states.
@@ -612,14 +630,19 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
-    fn perform<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+    #[inline(always)]
+    pub fn perform<F: Fabric<Region = M>, const IS_SHORT: bool>(
+        &mut self,
+        context: &mut Context<F, IS_SHORT>,
+    ) -> Result<Option<usize>, Failure> {
+        let is_bulk = context.is_bulk();
         let Context { worker, peer_table, spaces, .. } = context;
         // Copies in a row share one fence. Any other step may publish them.
-        if self.is_output_uncached && !matches!(self.steps[self.next], Step::Copy { .. }) {
+        if !IS_SHORT && self.is_output_uncached && !matches!(self.steps[self.next], Step::Copy { .. }) {
             worker.store_fence();
         }
         let work_bytes = match self.steps[self.next] {
-            Step::Copy { from, to, count: 1, bytes } if context.lane == Lane::Bulk => {
+            Step::Copy { from, to, count: 1, bytes } if is_bulk => {
                 let part = self.next_copy(worker, bytes);
                 let ends = [from.first + part.start, to.first + part.start];
                 spaces.copy(worker, peer_table, ends, part.len(), self.is_output_uncached)?;
@@ -687,16 +710,8 @@ impl<M: Clone> StrandState<M> {
                 worker.fabric.signal(spaces.at(self.counter), counter);
                 0
             }
-            Step::Pace { local, strand, mark, widening } => {
-                let is_paced =
-                    widening >= worker.pacing.widening && !worker.requests.may_fill_link(spaces.request);
-                if is_paced && !self.has_reached(context, local, strand, mark)? {
-                    return Ok(None);
-                }
-                0
-            }
             Step::Await { ref locals, strand, mark } => {
-                if context.lane == Lane::Small {
+                if !is_bulk {
                     self.ready +=
                         self.count_arrived(context, locals.start + self.ready..locals.end, strand, mark)?;
                 }
@@ -707,6 +722,25 @@ impl<M: Clone> StrandState<M> {
                     self.ready += 1;
                 }
                 self.ready = 0;
+                0
+            }
+            Step::Send { to, tag, from, bytes } => return self.send(context, (to, tag), from, bytes),
+            Step::PostReceive { from, tag, to, bytes } => {
+                self.post_receive(context, Receive { from, tag, to, bytes })?
+            }
+            Step::AwaitReceive { count } => {
+                if !self.receives.take(count) {
+                    return Ok(None);
+                }
+                0
+            }
+            _ if IS_SHORT => unreachable!("a short plan has no other steps"),
+            Step::Pace { local, strand, mark, widening } => {
+                let is_paced =
+                    widening >= worker.pacing.widening && !worker.requests.may_fill_link(spaces.request);
+                if is_paced && !self.has_reached(context, local, strand, mark)? {
+                    return Ok(None);
+                }
                 0
             }
             Step::Expose { from, bytes } => {
@@ -746,72 +780,10 @@ impl<M: Clone> StrandState<M> {
                 let read_bytes = self.reader.fetch(worker, peer_table, reading);
                 return Ok(read_bytes.map(|read| self.finish_part(part.start..part.start + read, bytes)));
             }
-            Step::Send { to, tag, from, bytes } => {
-                let lane = if bytes == 0 { Lane::Small } else { context.lane };
-                let (part, whole_bytes) = (self.next_part(worker, spaces.request, bytes, FRAME_BYTES), bytes);
-                let (from, bytes, left_bytes) = (from + part.start, part.len(), bytes - part.start);
-                if lane == Lane::Bulk
-                    && (peer_table.is_congested(worker, to, lane)
-                        || !worker.pacing.may_send(&mut worker.fabric, &worker.config.machine, bytes))
-                {
-                    return Ok(None);
-                }
-                let data = |is_zero_copy| {
-                    Frame::Coll(CollFrame::Data {
-                        signature: spaces.signature,
-                        tag,
-                        left_bytes,
-                        is_zero_copy,
-                    })
-                };
-                if self.sends_zero_copy
-                    && worker.fabric.takes_zero_copy(peer_table.group.process(to))
-                    && let Some(payload) = spaces.zero_copy_payload(worker, from, bytes)
-                {
-                    let lifetime = Lifetime::Request(spaces.request, payload.at);
-                    peer_table.send_for(lifetime, worker, (to, lane), data(true), payload);
-                    return Ok(Some(self.finish_part(part, whole_bytes)));
-                }
-                let frame = data(false);
-                // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
-                let is_steady =
-                    lane == Lane::Bulk && (from.space == Space::Input || self.may_hold_slots(context)?);
-                let Context { worker, peer_table, spaces, .. } = context;
-                let lifetime = if is_steady {
-                    Lifetime::Request(spaces.request, spaces.at(from))
-                } else {
-                    Lifetime::Call
-                };
-                // The offset of an empty message means nothing, and may be in a buffer that the call lacks.
-                let payload = spaces.source(
-                    worker,
-                    peer_table,
-                    if bytes == 0 { Space::Shared.at(0) } else { from },
-                    bytes,
-                )?;
-                let summed = Payload { at: payload.at(), bytes, checksum: payload.checksum(bytes) };
-                peer_table.send_for(lifetime, worker, (to, lane), frame, summed);
-                payload.release(worker);
-                if let Some(held_sends) = &mut self.held_sends
-                    && bytes == left_bytes
-                {
-                    held_sends.push_back(worker.in_place.started);
-                }
-                return Ok(Some(self.finish_part(part, whole_bytes)));
-            }
             Step::Release { kept } => {
                 let held_sends = self.held_sends.as_mut().expect("the strand sends in place");
                 if let Some(last) = held_sends.drain(..held_sends.len().saturating_sub(kept)).next_back() {
                     worker.release_sends(spaces.request, last);
-                }
-                0
-            }
-            Step::PostReceive { from, tag, to, bytes } => {
-                self.post_receive(context, Receive { from, tag, to, bytes })?
-            }
-            Step::AwaitReceive { count } => {
-                if !self.receives.take(count) {
-                    return Ok(None);
                 }
                 0
             }
@@ -837,11 +809,65 @@ impl<M: Clone> StrandState<M> {
         Ok(Some(work_bytes))
     }
 
+    /// Sends the next part of a message, as [`perform`](Self::perform) does. Not inlined, since in a short call only leaders send.
+    #[inline(never)]
+    fn send<F: Fabric<Region = M>, const IS_SHORT: bool>(
+        &mut self,
+        context: &mut Context<F, IS_SHORT>,
+        (to, tag): (Rank, u8),
+        from: BufferOffset,
+        bytes: usize,
+    ) -> Result<Option<usize>, Failure> {
+        let is_bulk = context.is_bulk();
+        let Context { worker, peer_table, spaces, .. } = context;
+        let lane = if is_bulk && bytes > 0 { Lane::Bulk } else { Lane::Small };
+        let part =
+            if IS_SHORT { 0..bytes } else { self.next_part(worker, spaces.request, bytes, FRAME_BYTES) };
+        let whole_bytes = bytes;
+        let (from, bytes, left_bytes) = (from + part.start, part.len(), bytes - part.start);
+        if lane == Lane::Bulk
+            && (peer_table.is_congested(worker, to, lane)
+                || !worker.pacing.may_send(&mut worker.fabric, &worker.config.machine, bytes))
+        {
+            return Ok(None);
+        }
+        let data = |is_zero_copy| {
+            Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes, is_zero_copy })
+        };
+        if !IS_SHORT
+            && self.sends_zero_copy
+            && worker.fabric.takes_zero_copy(peer_table.group.process(to))
+            && let Some(payload) = spaces.zero_copy_payload(worker, from, bytes)
+        {
+            let lifetime = Lifetime::Request(spaces.request, payload.at);
+            peer_table.send_for(lifetime, worker, (to, lane), data(true), payload);
+            return Ok(Some(self.finish_part(part, whole_bytes)));
+        }
+        let frame = data(false);
+        // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
+        let is_steady = lane == Lane::Bulk && (from.space == Space::Input || self.may_hold_slots(context)?);
+        let Context { worker, peer_table, spaces, .. } = context;
+        let lifetime =
+            if is_steady { Lifetime::Request(spaces.request, spaces.at(from)) } else { Lifetime::Call };
+        // The offset of an empty message means nothing, and may be in a buffer that the call lacks.
+        let payload =
+            spaces.source(worker, peer_table, if bytes == 0 { Space::Shared.at(0) } else { from }, bytes)?;
+        let summed = Payload { at: payload.at(), bytes, checksum: payload.checksum(bytes) };
+        peer_table.send_for(lifetime, worker, (to, lane), frame, summed);
+        payload.release(worker);
+        if let Some(held_sends) = &mut self.held_sends
+            && bytes == left_bytes
+        {
+            held_sends.push_back(worker.in_place.started);
+        }
+        Ok(Some(self.finish_part(part, whole_bytes)))
+    }
+
     /// Has a caller do the step's arithmetic, and passes the step once that is done.
     #[cold]
-    fn delegate<F: Fabric<Region = M>>(
+    fn delegate<F: Fabric<Region = M>, const IS_SHORT: bool>(
         &mut self,
-        Context { worker, peer_table, spaces, .. }: &mut Context<F>,
+        Context { worker, peer_table, spaces, .. }: &mut Context<F, IS_SHORT>,
         function: &Arc<dyn UserFunction<M>>,
         rows: impl Iterator<Item = BufferOffset>,
         to: BufferOffset,
@@ -864,14 +890,16 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Opens a receive, and serves it if its message has come already. Returns the bytes that it copied.
-    fn post_receive<F: Fabric<Region = M>>(
+    #[inline(never)]
+    fn post_receive<F: Fabric<Region = M>, const IS_SHORT: bool>(
         &mut self,
-        Context { worker, peer_table, unexpected, spaces, .. }: &mut Context<F>,
+        Context { worker, peer_table, unexpected, spaces, .. }: &mut Context<F, IS_SHORT>,
         receive: Receive,
     ) -> Result<usize, Failure> {
         let Receive { from, tag, to, bytes } = receive;
         // Read into a warm buffer and stored round the cache, the data costs less than if the kernel wrote it to cold memory.
-        let wants_in_place = bytes >= POSTED_RECEIVE_BYTES
+        let wants_in_place = !IS_SHORT
+            && bytes >= POSTED_RECEIVE_BYTES
             && !self.is_uncached(to)
             && spaces.guarded_part(to, bytes).is_none()
             && !worker.fabric.is_scattered(spaces.at(to).0);
@@ -895,7 +923,10 @@ impl<M: Clone> StrandState<M> {
 
     /// Whether the transport may keep a slot of shared space in place of a copy. Not before all the node's ranks are in this
     /// call: one that makes another call by mistake lays that space out otherwise, and writes over the slot.
-    fn may_hold_slots<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+    fn may_hold_slots<F: Fabric<Region = M>, const IS_SHORT: bool>(
+        &mut self,
+        context: &mut Context<F, IS_SHORT>,
+    ) -> Result<bool, Failure> {
         if self.held_sends.is_some() && self.entered < self.locals {
             self.entered = match context.spaces.stage {
                 0 => self.entered + self.count_arrived(context, self.entered..self.locals, 0, 1)?,
@@ -908,9 +939,9 @@ impl<M: Clone> StrandState<M> {
 
     /// How many of the first of `locals` [have reached](Self::has_reached) `mark`. It is quicker than asking each.
     #[inline(always)]
-    fn count_arrived<F: Fabric<Region = M>>(
+    fn count_arrived<F: Fabric<Region = M>, const IS_SHORT: bool>(
         &self,
-        Context { worker, peer_table, spaces, .. }: &mut Context<F>,
+        Context { worker, peer_table, spaces, .. }: &mut Context<F, IS_SHORT>,
         locals: Range<usize>,
         strand: usize,
         mark: usize,
@@ -918,16 +949,16 @@ impl<M: Clone> StrandState<M> {
         let first = spaces.at(Space::Shared.at(counter_offset(self.locals, strand, locals.start)));
         let wanted =
             Counter { value: spaces.counter_value(mark, peer_table)?, signature: spaces.signature.0 };
-        let is_idle = worker.requests.pending == 1
-            && worker.requests.insisted == Some(spaces.request)
-            && worker.config.machine.crowding == 1;
+        let is_alone =
+            IS_SHORT || worker.requests.pending == 1 && worker.requests.insisted == Some(spaces.request);
+        let is_idle = is_alone && worker.config.machine.crowding == 1;
         Ok(worker.fabric.count_leading(first, locals.len(), is_idle, |it| it.has_reached(wanted)))
     }
 
     /// Whether a counter has reached `mark` in this very call.
-    fn has_reached<F: Fabric<Region = M>>(
+    fn has_reached<F: Fabric<Region = M>, const IS_SHORT: bool>(
         &self,
-        context: &mut Context<F>,
+        context: &mut Context<F, IS_SHORT>,
         local: usize,
         strand: usize,
         mark: usize,
@@ -951,7 +982,7 @@ impl<M: Clone> StrandState<M> {
 
 /// Counters are never reset: the call's number and stage, above the mark, make earlier marks void. `None` if the mark is too large.
 #[inline(always)]
-pub(super) fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
+fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
     (mark < 1 << MARK_BITS).then_some(number << 32 | stage << MARK_BITS | mark as u64)
 }
 

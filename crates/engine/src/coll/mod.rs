@@ -25,7 +25,7 @@ pub(crate) use self::memory::SEGMENT_BYTES;
 use self::plans::Plans;
 pub(crate) use self::receives::Envelope;
 pub use self::short_path::Awaited;
-pub(crate) use self::short_path::{ShortCall, Stop};
+pub(crate) use self::short_path::ShortCall;
 use self::vector::VectorColl;
 use crate::base::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
 use crate::base::{Outcome, Request};

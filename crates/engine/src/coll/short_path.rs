@@ -1,21 +1,19 @@
 //! The short path: a small blocking collective, in a process that has nothing else to do.
 //!
 //! Such a call comes after the program has computed, or another rank has had the core. The caches are cold then, so the
-//! call's time is set by how much code and data it touches. This path runs the plan's steps straight from the cache of
-//! plans, with no request, no queue and no pass over other communicators. Messages may be pending, as long as
-//! they only wait for frames.
+//! call's time is set by how much code and data it touches. This path has the [executor](super::executor) run the plan
+//! straight from the cache of plans, with no request, no queue and no pass over other communicators. Messages may be
+//! pending, as long as they only wait for frames.
 //!
-//! It knows only the usual case. At anything else, such as a long wait, a view, or a frame for another call, it queues
-//! the call as far as it has got, and the [executor](super::executor) goes on from that step. So every error is found
-//! there. See journal/short-path.md.
+//! At anything unusual, such as a long wait, a view, a failure or a frame for another call, it queues the call as far as it
+//! has got, and ordinary passes go on from that step. See journal/short-path.md and journal/one-interpreter.md.
 
-use shoal_plan::limits::counter_offset;
-use shoal_plan::{BufferOffset, Collective, Lane, Space, Step};
-use shoal_wire::{At, CollFrame, Counter, Event, Fabric, Frame, Signature};
+use shoal_plan::{Collective, Lane, Step};
+use shoal_wire::{At, CollFrame, Event, Fabric, Failure, Frame, Signature};
 
-use super::executor::{RunningPlan, StrandState, Unexpected, counter_value};
+use super::executor::{Context, RunningPlan, Spaces, StrandState, Unexpected};
 use super::memory::LaneMemory;
-use super::receives::{Envelope, Receive};
+use super::receives::Envelope;
 use super::{Collectives, Current, Guard, Invocation, Pending};
 use crate::base::Request;
 use crate::base::limits::{FRAME_BYTES, OWN_STAGING_BYTES};
@@ -42,45 +40,20 @@ pub(crate) struct ShortCall<'a, F: Fabric> {
 
 impl<F: Fabric> ShortCall<'_, F> {
     #[inline(always)]
-    fn at<'a>(&'a self, memory: &'a LaneMemory<F::Region>, half: usize) -> Places<'a, F::Region> {
+    fn spaces<'a>(&'a self, memory: &'a LaneMemory<F::Region>, half: usize) -> Spaces<'a, F, true> {
         let shared = memory.half(half).expect("it has been mapped");
-        let Invocation { input, output, .. } = self.invocation;
-        // A plan names no buffer that its call lacks, except in an empty message.
-        let own = |buffer: Option<&'a F::Region>| At(buffer.unwrap_or(&shared.memory), 0);
-        Places([
-            own(input.as_ref()),
-            own(output.as_ref()),
-            own(memory.scratch()),
-            At(&shared.memory, shared.offset),
-        ])
+        let Invocation { input, output, operator, .. } = self.invocation;
+        Spaces {
+            memory: [input.as_ref(), output.as_ref(), memory.scratch(), Some(&shared.memory)],
+            guarded: None,
+            shared_offset: shared.offset,
+            staging: None,
+            stage: 0,
+            operator: operator.as_ref().map(|operator| &operator.0),
+            request: Request::NONE,
+            signature: self.signature,
+        }
     }
-
-    #[inline(always)]
-    fn kernel(&self) -> &F::Operator {
-        let Some((Operator::Predefined(kernel), _)) = &self.invocation.operator else {
-            unreachable!("a reduction has an operator, and a user's is not let in")
-        };
-        kernel
-    }
-}
-
-/// Where each [`Space`] starts.
-struct Places<'a, M>([At<'a, M>; 4]);
-
-impl<'a, M> Places<'a, M> {
-    #[inline(always)]
-    fn of(&self, place: BufferOffset) -> At<'a, M> {
-        let At(memory, start) = self.0[place.space as usize];
-        At(memory, start + place.offset)
-    }
-}
-
-/// Why the steps have stopped.
-pub(crate) enum Stop {
-    Finished,
-    Waiting(Awaited),
-    /// The executor must take over.
-    Unusual,
 }
 
 /// If the short path can run a plan: how many of its first steps other ranks may need.
@@ -88,7 +61,7 @@ pub(super) fn needed_steps<M>(strands: &[StrandState<M>], staging_bytes: usize) 
     let [StrandState { strand: None, held_sends: None, steps, .. }] = strands else { return None };
     let is_known = |step: &Step| match *step {
         Step::Send { bytes, .. } | Step::PostReceive { bytes, .. } => bytes <= FRAME_BYTES[0],
-        Step::Signal { mark } | Step::Await { mark, .. } => counter_value(0, 0, mark).is_some(),
+        Step::Signal { .. } | Step::Await { .. } => true,
         Step::Copy { .. } | Step::Combine { .. } | Step::Fold { .. } | Step::AwaitReceive { .. } => true,
         _ => false,
     };
@@ -128,98 +101,30 @@ impl<F: Fabric> Collectives<F> {
         Some(plan)
     }
 
-    /// Runs the steps as far as they go.
+    /// Runs the steps as far as they go. Returns what they then wait for, unless they have finished.
     #[inline(always)]
     pub fn run_short(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         call: &ShortCall<F>,
-    ) -> Stop {
+    ) -> Result<Option<Awaited>, Failure> {
         let Collectives { lane_queues, unexpected, .. } = self;
         let lane_queue = &mut lane_queues[Lane::Small as usize];
-        let places = call.at(&lane_queue.memory, lane_queue.finished % 2);
+        let spaces = call.spaces(&lane_queue.memory, lane_queue.finished % 2);
+        let mut context = Context { worker, peer_table, unexpected, spaces, lane: Lane::Small };
         let RunningPlan { strand_states, needed_steps, .. } = &mut lane_queue.plans[call.plan];
-        let (state, signature) = (&mut strand_states[0], call.signature);
-        let counter = |mark| Counter {
-            value: counter_value(signature.number(), 0, mark).expect("the marks have been checked"),
-            signature: signature.0,
-        };
-        while let Some(step) = state.steps.get(state.next) {
-            let fabric = &mut worker.fabric;
-            match *step {
-                Step::Copy { from, to, count, bytes } => {
-                    for row in 0..count {
-                        fabric.copy(places.of(from.row(row)), places.of(to.row(row)), bytes);
-                    }
-                }
-                Step::Combine { left, right, to, bytes } => {
-                    fabric.combine(call.kernel(), [places.of(left), places.of(right)], places.of(to), bytes)
-                }
-                Step::Fold { from, count, to, bytes } => fabric.fold(
-                    call.kernel(),
-                    places.of(from.first),
-                    from.stride,
-                    count,
-                    places.of(to),
-                    bytes,
-                ),
-                Step::Signal { mark } => fabric.signal(places.of(state.counter), counter(mark)),
-                Step::Await { ref locals, strand, mark } => {
-                    let at = |index| {
-                        places.of(Space::Shared.at(counter_offset(
-                            state.locals,
-                            strand,
-                            locals.start + index,
-                        )))
-                    };
-                    let (wanted, has_own_core) = (counter(mark), worker.config.machine.crowding == 1);
-                    let is_wanted = |seen: Counter| seen.has_reached(wanted);
-                    state.ready += fabric.count_leading(
-                        at(state.ready),
-                        locals.len() - state.ready,
-                        has_own_core,
-                        is_wanted,
-                    );
-                    while state.ready < locals.len() {
-                        if !is_wanted(fabric.observe(at(state.ready))) {
-                            let is_needed = Some(state.next) < *needed_steps;
-                            return Stop::Waiting(if is_needed {
-                                Awaited::Counters
-                            } else {
-                                Awaited::Result
-                            });
-                        }
-                        state.ready += 1;
-                    }
-                    state.ready = 0;
-                }
-                Step::Send { to, tag, from, bytes } => {
-                    let from = places.of(if bytes == 0 { Space::Shared.at(0) } else { from });
-                    send_short(worker, peer_table, to, (signature, tag), from, bytes);
-                }
-                Step::PostReceive { from, tag, to, bytes } => {
-                    let envelope = Envelope { from, signature, tag, left_bytes: bytes };
-                    let early = unexpected.iter().position(|early| early.envelope.is_in_stream(envelope));
-                    let is_whole =
-                        |early: &Unexpected<_>| [early.envelope.left_bytes, early.data.bytes] == [bytes; 2];
-                    if early.is_some_and(|index| !is_whole(&unexpected[index])) {
-                        return Stop::Unusual;
-                    }
-                    state.receives.post(Receive { from, tag, to, bytes }, false);
-                    if let Some(Unexpected { data, .. }) = early.map(|index| unexpected.remove(index)) {
-                        state.receives.claim(envelope, bytes);
-                        store(&mut worker.fabric, At(&data.memory, 0), places.of(to), bytes);
-                        worker.recycle(data);
-                    }
-                }
-                Step::AwaitReceive { count } if state.receives.take(count) => {}
-                Step::AwaitReceive { .. } => return Stop::Waiting(Awaited::Frames),
-                _ => return Stop::Unusual,
+        let state = &mut strand_states[0];
+        while state.next < state.steps.len() {
+            if state.perform(&mut context)?.is_none() {
+                return Ok(Some(match state.steps[state.next] {
+                    Step::AwaitReceive { .. } => Awaited::Frames,
+                    _ if Some(state.next) < *needed_steps => Awaited::Counters,
+                    _ => Awaited::Result,
+                }));
             }
-            state.next += 1;
         }
-        Stop::Finished
+        Ok(None)
     }
 
     /// Ends a call whose steps have finished.
@@ -282,33 +187,11 @@ impl<F: Fabric> Collectives<F> {
             return false;
         }
         if is_ours && let Some(to) = receives.claim(envelope, bytes) {
-            let to = call.at(&lane_queue.memory, lane_queue.finished % 2).of(to.expect("it fits"));
-            store(&mut worker.fabric, payload, to, bytes);
+            let spaces = call.spaces(&lane_queue.memory, lane_queue.finished % 2);
+            spaces.store(worker, payload, to.expect("it fits"), bytes, false);
         } else {
             self.unexpected.push(Unexpected { envelope, data: worker.keep(payload, bytes) });
         }
         true
     }
-}
-
-/// The place of an empty message means nothing.
-#[inline(always)]
-fn store<F: Fabric>(fabric: &mut F, payload: At<F::Region>, to: At<F::Region>, bytes: usize) {
-    if bytes > 0 {
-        fabric.copy(payload, to, bytes);
-    }
-}
-
-/// Not inlined, since only leaders send.
-#[inline(never)]
-fn send_short<F: Fabric>(
-    worker: &mut Worker<F>,
-    peer_table: &mut PeerTable,
-    to: usize,
-    (signature, tag): (Signature, u8),
-    payload: At<F::Region>,
-    bytes: usize,
-) {
-    let frame = Frame::Coll(CollFrame::Data { signature, tag, left_bytes: bytes, is_zero_copy: false });
-    peer_table.send(worker, to, Lane::Small, frame, payload, bytes);
 }

@@ -1,9 +1,9 @@
 //! The loop of a call on the short path.
 
-use shoal_wire::{CommId, Event, Fabric, Signature, Sources};
+use shoal_wire::{CommId, Event, Fabric, Failure, Signature, Sources};
 
 use crate::base::Request;
-use crate::coll::{Awaited, Invocation, ShortCall, Stop};
+use crate::coll::{Awaited, Invocation, ShortCall};
 use crate::comm::Comm;
 use crate::engine::Engine;
 use crate::worker::Worker;
@@ -36,23 +36,23 @@ impl<F: Fabric> Engine<F> {
         let call = ShortCall { invocation: &invocation, signature, plan };
         let unusual = 'steps: loop {
             match collectives.run_short(worker, peer_table, &call) {
-                Stop::Finished => {
+                Ok(None) => {
                     collectives.end_short(worker, peer_table, &call);
                     self.unmap_stale_lanes();
                     return None;
                 }
-                Stop::Waiting(awaited) => {
+                Ok(Some(awaited)) => {
                     let Some(sources) = rest(&mut worker.fabric, awaited).continue_value() else {
-                        break None;
+                        break Ok(None);
                     };
                     let Some(sources) = sources.max(watched.flatten()) else { continue };
                     worker.fabric.gather(sources);
                 }
-                Stop::Unusual => break None,
+                Err(failure) => break Err(failure),
             }
             while let Some(event) = worker.fabric.next_event() {
                 if !collectives.deliver_short(worker, peer_table, &call, &event) {
-                    break 'steps Some(event);
+                    break 'steps Ok(Some(event));
                 }
             }
         };
@@ -78,19 +78,24 @@ impl<F: Fabric> Engine<F> {
         self.collective(id, invocation)
     }
 
-    /// Queues a call that has begun on the short path, and then handles the event that ended that, if one did.
+    /// Queues a call that has begun on the short path, and then handles the event or the failure that ended that, if one did.
     #[cold]
     fn leave_short_path(
         &mut self,
         id: CommId,
         (signature, plan): (Signature, usize),
         invocation: Invocation<F>,
-        event: Option<Event<F::Region>>,
+        unusual: Result<Option<Event<F::Region>>, Failure>,
     ) -> Request {
         let request = self.worker.requests.open(id, false);
         self.with_comm(id, |comm, _| comm.collectives.queue_short(request, (signature, plan), invocation));
-        if let Some(event) = event {
-            self.take_events_from(event);
+        match unusual {
+            Ok(None) => {}
+            Ok(Some(event)) => self.take_events_from(event),
+            Err(failure) => {
+                self.with_comm(id, |comm, worker| comm.close(worker, failure));
+                self.has_news = true;
+            }
         }
         request
     }
