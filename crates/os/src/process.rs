@@ -192,12 +192,26 @@ pub fn online_cores() -> usize {
 /// Asks for this thread to be run in short slices, which lets it preempt others as soon as it wakes. That needs
 /// no privilege and gives it no larger share. Kernels before 6.12 ignore it.
 pub fn request_time_slice(slice: Duration) {
+    change_scheduling(|attributes| attributes.sched_runtime = slice.as_nanos() as u64);
+}
+
+/// Has this thread wait for the end of another's time slice when it wakes. Its share of the core stays the same, and so does
+/// an unusual policy that it has inherited.
+pub fn renounce_preempting() {
+    change_scheduling(|attributes| {
+        if attributes.sched_policy == libc::SCHED_OTHER as u32 {
+            attributes.sched_policy = libc::SCHED_BATCH as u32;
+        }
+    });
+}
+
+fn change_scheduling(change: impl FnOnce(&mut libc::sched_attr)) {
     const BYTES: usize = size_of::<libc::sched_attr>();
     // SAFETY: zeroes are a valid `sched_attr`, and both calls are given its true size.
     unsafe {
         let mut attributes: libc::sched_attr = std::mem::zeroed();
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, BYTES, 0) == 0 {
-            attributes.sched_runtime = slice.as_nanos() as u64;
+            change(&mut attributes);
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }

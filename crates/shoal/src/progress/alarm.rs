@@ -5,6 +5,9 @@
 //!
 //! The system call is dear whenever the alarm is the core's next timer, since the kernel must then set the hardware's.
 //! So a caller that has long kept coming back gets an alarm beyond the next clock tick.
+//!
+//! A caller that has finished its work *takes it back*. The time for which it then computes says nothing against it, and
+//! if that is long, it stops the alarm from ringing meanwhile. See journal/no-interruptions.md.
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +21,8 @@ use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
-    FLURRY_LEAVES, FLURRY_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL, TAKEOVER_TIME,
-    WINDOW_TAKEOVER_TIME,
+    FLURRY_LEAVES, FLURRY_TIME, LAST_LOOK_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL,
+    TAKEOVER_TIME, WINDOW_TAKEOVER_TIME,
 };
 
 /// Zero would disarm the timer.
@@ -32,6 +35,9 @@ pub struct Alarm {
     /// When the caller last handed over, and how many more times it may leave before it does so again.
     handed_over_at: Instant,
     free_leaves: u32,
+    /// Whether it has yet to take that work back, and when it last did.
+    has_work_out: bool,
+    taken_back_at: Instant,
     /// How long the caller may stay away before the service thread takes over.
     patience: Duration,
     /// Where the caller was when it last left work behind.
@@ -48,6 +54,8 @@ impl Alarm {
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
             free_leaves: 0,
+            has_work_out: false,
+            taken_back_at: Instant::now(),
             patience: TAKEOVER_TIME,
             callers_core: None,
         })
@@ -76,7 +84,7 @@ impl Alarm {
     pub fn hand_over(&mut self, now: Instant, serves_windows: bool) {
         self.callers_core = Some(sched_getcpu());
         let gap = now.saturating_duration_since(std::mem::replace(&mut self.handed_over_at, now));
-        self.patience = patience_after(self.patience, gap);
+        self.patience = patience_after(self.patience, gap, std::mem::replace(&mut self.has_work_out, true));
         if !serves_windows {
             self.arm_takeover(now);
         } else if !(WINDOW_TAKEOVER_TIME / 2..=WINDOW_TAKEOVER_TIME).contains(&self.time_left(now)) {
@@ -84,6 +92,27 @@ impl Alarm {
         }
         if gap < FLURRY_TIME {
             self.free_leaves = FLURRY_LEAVES;
+        }
+    }
+
+    /// Whether a caller that leaves nothing pending must [say so](Self::take_back).
+    #[inline]
+    pub fn has_work_out(&self) -> bool {
+        self.has_work_out
+    }
+
+    /// The caller has finished all that it had handed over. If `is_alone`, no other caller counts on the alarm.
+    pub fn take_back(&mut self, now: Instant, is_alone: bool) {
+        self.has_work_out = false;
+        self.patience =
+            patience_after(self.patience, now.saturating_duration_since(self.handed_over_at), true);
+        // It is likely to be as long again until the next hand-over.
+        let period = now.saturating_duration_since(std::mem::replace(&mut self.taken_back_at, now));
+        if period >= FLURRY_TIME {
+            self.go_stale();
+        }
+        if is_alone && self.is_takeover_pending(now) && period + period / 2 >= self.time_left(now) {
+            self.set(now, LAST_LOOK_TIME);
         }
     }
 
@@ -116,7 +145,7 @@ impl Alarm {
         if now < self.handed_over_at + FLURRY_TIME {
             // It is likely to hand over again at once, which would undo a long delay.
             self.arm_takeover(now);
-        } else if self.is_near(now) {
+        } else if self.time_left(now) <= TAKEOVER_TIME.max(self.patience / 2) {
             self.set(now, delay);
         }
     }
@@ -157,13 +186,59 @@ fn once(delay: Duration) -> Itimerspec {
     Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) }
 }
 
-/// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.
+/// Patience grows slowly with each `gap` between a caller's visits, and is halved by a long one that `had_work_out`.
 #[inline]
-fn patience_after(patience: Duration, gap: Duration) -> Duration {
-    let next = if gap < TAKEOVER_TIME { patience + gap / PATIENCE_ONE_IN } else { patience / 2 };
+fn patience_after(patience: Duration, gap: Duration, had_work_out: bool) -> Duration {
+    let next = if had_work_out && gap >= TAKEOVER_TIME {
+        patience / 2
+    } else {
+        patience + gap.min(TAKEOVER_TIME) / PATIENCE_ONE_IN
+    };
     next.clamp(TAKEOVER_TIME, LONGEST_TAKEOVER_TIME)
 }
 
 pub fn timespec(duration: Duration) -> Timespec {
     Timespec::try_from(duration).expect("no wait is that long")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays 100 steps by a clock of its own. Each posts eight requests, finishes them after `overlap`, and then computes.
+    /// Returns in how many of the last 50 the alarm was due.
+    fn steps_with_a_ring(overlap: Duration, computing: Duration) -> usize {
+        let (mut alarm, mut now) = (Alarm::new().unwrap(), Instant::now());
+        let step = |_| {
+            for _ in 0..8 {
+                now += Duration::from_micros(5);
+                if !alarm.is_fresh() {
+                    alarm.hand_over(now, false);
+                }
+            }
+            now += overlap;
+            let has_rung = alarm.rings_at <= now;
+            if alarm.has_work_out() {
+                alarm.take_back(now, true);
+            }
+            now += computing;
+            has_rung || alarm.rings_at <= now
+        };
+        (0..100).map(step).skip(50).filter(|&has_rung| has_rung).count()
+    }
+
+    #[test]
+    fn computing_with_nothing_pending_wakes_nobody() {
+        for computing_us in [50, 300, 700, 1500, 3000, 7000, 12_000, 30_000] {
+            let computing = Duration::from_micros(computing_us);
+            assert_eq!(steps_with_a_ring(Duration::from_micros(100), computing), 0, "{computing:?}");
+        }
+    }
+
+    #[test]
+    fn computing_with_work_pending_has_it_taken_over_in_every_step() {
+        for computing_us in [0, 700, 7000, 30_000] {
+            assert_eq!(steps_with_a_ring(Duration::from_millis(3), Duration::from_micros(computing_us)), 50);
+        }
+    }
 }

@@ -13,7 +13,7 @@ use shoal_wire::Sources;
 
 use super::home::Home;
 use super::limits::{
-    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, SAMPLE_YIELDS,
+    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, ROOMY_HOP, SAMPLE_YIELDS,
     SHARED_CORE_ONE_IN, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
 
@@ -39,8 +39,9 @@ impl Surroundings {
 
 #[derive(Default)]
 pub struct Backoff {
-    /// These seven are about the time since anything last moved.
+    /// These eight are about the time since anything last moved.
     spins: u32,
+    has_invited: bool,
     first_yield: Option<Instant>,
     waited: Duration,
     /// What `waited` was at the last sample, and how much of it has passed in samples that lost the core.
@@ -49,6 +50,7 @@ pub struct Backoff {
     is_drowsy: bool,
     is_exhausted: bool,
 
+    has_roomy_hops: bool,
     has_long_hops: bool,
     may_own_core: bool,
     pub is_idle_spare: bool,
@@ -60,6 +62,7 @@ pub struct Backoff {
 
 impl Backoff {
     pub fn set_surroundings(&mut self, surroundings: Surroundings) {
+        self.has_roomy_hops = surroundings.hop >= ROOMY_HOP && surroundings.crowding == 1;
         self.has_long_hops = surroundings.hop >= LONG_HOP;
         self.may_own_core = surroundings.leave_a_core_to_each();
     }
@@ -74,7 +77,7 @@ impl Backoff {
     #[inline]
     pub fn renew(&mut self) {
         (self.spins, self.first_yield, self.is_drowsy, self.is_exhausted) = (0, None, false, false);
-        self.waited = Duration::ZERO;
+        (self.waited, self.has_invited) = (Duration::ZERO, false);
     }
 
     /// A short sleep has run to its end and brought nothing.
@@ -115,6 +118,13 @@ impl Backoff {
     #[inline]
     pub fn is_crowded(&self) -> bool {
         self.is_crowded
+    }
+
+    /// Whether a caller that waits for another node should yield once. The heartbeat thread does not preempt it, and its
+    /// turn costs least at the start of such a wait.
+    #[inline]
+    pub fn invites_helpers(&mut self) -> bool {
+        self.has_roomy_hops && !std::mem::replace(&mut self.has_invited, true)
     }
 
     /// A pass over `sources` has found nothing. Returns whether the caller should yield.

@@ -150,6 +150,11 @@ impl RealFabric {
         }
     }
 
+    /// See [`Network::tick_early`].
+    pub fn tick_early(&mut self, lead: Duration) {
+        self.network.tick_early(lead);
+    }
+
     /// Whether data for other nodes goes by libfabric.
     pub(crate) fn has_rdma(&self) -> bool {
         self.network.has_rdma()

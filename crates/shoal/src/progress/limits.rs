@@ -62,6 +62,13 @@ pub const BLIND_LOOKS: u32 = 64;
 /// that the service thread stays asleep.
 pub const SLOW_BEAT_NS: i64 = 1 << 24;
 
+/// How much early a caller's housekeeping runs the channels' tick, so that no timer wakes the service thread for it. It spans a
+/// slow beat and a step.
+pub const EARLY_TICK_TIME: Duration = Duration::from_millis(30);
+
+/// A wait for a hop of this length can hide a turn of the heartbeat thread.
+pub const ROOMY_HOP: Duration = Duration::from_micros(25);
+
 /// How long a rank on a shared core sleeps when a transpose has nothing for it. See journal/transposes.md.
 pub const NAP_TIME: Duration = Duration::from_micros(500);
 

@@ -144,7 +144,7 @@ impl Runtime {
             job_id,
             sealing_key,
         };
-        runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
+        runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up, crowding == 1)?;
         Ok(runtime)
     }
 

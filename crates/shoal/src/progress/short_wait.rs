@@ -64,6 +64,8 @@ struct ShortWait<'a> {
     name: u32,
     /// Whether all processes of the node take part.
     fills_node: bool,
+    /// Whether other nodes do.
+    spans_nodes: bool,
     doubtful_calls: &'a mut u32,
     looks: u32,
     sleeps: u32,
@@ -94,7 +96,8 @@ impl ShortWait<'_> {
                 lookout.relieve();
             }
         }
-        if self.backoff.rest(Sources::Node, true) {
+        let awaits_hop = self.spans_nodes && awaited != Awaited::Counters;
+        if awaits_hop && self.backoff.invites_helpers() || self.backoff.rest(Sources::Node, true) {
             thread::yield_now();
         }
         self.looks += 1;
@@ -107,13 +110,13 @@ impl ShortWait<'_> {
 }
 
 impl EngineGuard<'_> {
-    /// See [`Engine::blocking_collective`](shoal_engine::Engine::blocking_collective). The communicator has `locals`
-    /// members on this node.
+    /// See [`Engine::blocking_collective`](shoal_engine::Engine::blocking_collective). The communicator has `size`
+    /// members, `locals` of them on this node.
     #[inline(always)]
     pub(crate) fn run_collective(
         &mut self,
         comm: CommId,
-        locals: usize,
+        [locals, size]: [usize; 2],
         signature: Signature,
         invocation: Invocation<RealFabric>,
         ticket: &mut Ticket,
@@ -129,7 +132,16 @@ impl EngineGuard<'_> {
         }
         backoff.renew();
         let doubtful_calls = &mut short_calls.doubtful_calls;
-        let mut wait = ShortWait { backoff, ticket, name, fills_node, doubtful_calls, looks: 0, sleeps: 0 };
+        let mut wait = ShortWait {
+            backoff,
+            ticket,
+            name,
+            fills_node,
+            spans_nodes: locals < size,
+            doubtful_calls,
+            looks: 0,
+            sleeps: 0,
+        };
         let request = engine.blocking_collective(
             comm,
             signature,

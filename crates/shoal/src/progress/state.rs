@@ -16,8 +16,8 @@ use super::backoff::Backoff;
 use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
-    WINDOW_TAKEOVER_TIME,
+    CLOCK_PASSES, EARLY_TICK_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME,
+    TICK_INTERVAL, WINDOW_TAKEOVER_TIME,
 };
 use super::lock::Lock;
 use super::short_wait::ShortCalls;
@@ -122,7 +122,9 @@ impl State {
         } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
             self.short_sleep(lock);
         } else {
-            should_yield = self.backoff.rest(sources, blocking.is_some());
+            should_yield =
+                blocking.is_some() && sources == Sources::Network && self.backoff.invites_helpers()
+                    || self.backoff.rest(sources, blocking.is_some());
         }
         if self.passes.is_multiple_of(CLOCK_PASSES) {
             self.round_if_due();
@@ -223,6 +225,7 @@ impl State {
         self.next_round = self.alarm.housekeeping_timer.next_beat(now);
         self.undriven_since = None;
         self.expect_tick(now);
+        self.engine.fabric().tick_early(EARLY_TICK_TIME);
         let has_moved = self.engine.poll(Sources::All);
         self.run_timers(has_moved, now);
         self.alarm.put_off(now, LAST_LOOK_TIME);
@@ -268,8 +271,8 @@ impl State {
                 drop(state);
                 exit::watch_this_thread();
             }
-        } else if state.is_dozing {
-            state.housekeeping(Self::stop_dozing);
+        } else if state.is_dozing | state.alarm.has_work_out() {
+            state.housekeeping(Self::leave_nothing_pending);
         }
     }
 
@@ -294,12 +297,17 @@ impl State {
         standstill::renew_warning();
     }
 
-    /// The caller may have started a timer, as a revocation does.
-    #[cold]
-    fn stop_dozing(&mut self) {
+    #[inline(never)]
+    fn leave_nothing_pending(&mut self) {
         let now = Instant::now();
-        self.expect_tick(now);
-        self.alarm.put_off(now, LAST_LOOK_TIME);
+        if self.alarm.has_work_out() {
+            self.alarm.take_back(now, self.parked.is_empty());
+        }
+        // The caller may have started a timer, as a revocation does.
+        if self.is_dozing {
+            self.expect_tick(now);
+            self.alarm.put_off(now, LAST_LOOK_TIME);
+        }
     }
 
     /// For a caller that is about to sleep. Its call may have begun since the last tick found nothing to watch.

@@ -90,7 +90,13 @@ impl Comm {
         let request = Request(if may_outlast_main() {
             Some(guarded_collective(&mut locked, self.comm, invocation))
         } else {
-            locked.run_collective(self.comm, self.locals, signature, invocation, &mut visit.ticket)
+            locked.run_collective(
+                self.comm,
+                [self.locals, self.size()],
+                signature,
+                invocation,
+                &mut visit.ticket,
+            )
         });
         locked.finish_request(visit, request)
     }

@@ -65,7 +65,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Sees that there will be a tick, and soon if `is_busy`. While frames flow this costs no system call.
     pub(super) fn expect_tick(&mut self, is_busy: bool) {
         if self.next_tick.is_none() || is_busy && !self.is_ticking_often {
-            let now = self.cx.clock.now();
+            // The last tick may have been run early.
+            let now = self.cx.clock.now().max(self.last_tick);
             if self.next_tick.is_none() {
                 self.last_tick = now;
             }
@@ -104,6 +105,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.update(route, |channel, _| channel.wait = Wait::Nothing);
         }
         self.set_alarm();
+    }
+
+    /// Runs the next tick as if its time had come, if that is within `lead`. One that is overdue is left to the alarm,
+    /// which follows a poll.
+    pub fn tick_early(&mut self, lead: Duration) {
+        let now = self.cx.clock.now();
+        // Only while all is well, so that stalls are judged at even intervals.
+        if let Some(due) = self.next_tick.filter(|due| (now..now + lead).contains(due))
+            && !self.detours.is_busy()
+            && self.channels.values().all(|channel| channel.watchdog.stall.is_zero())
+        {
+            self.tick(due);
+            self.set_alarm();
+        }
     }
 
     fn tick(&mut self, now: Duration) {

@@ -53,9 +53,15 @@ impl HeartbeatThread {
     }
 
     /// Starts the thread, and waits for its first beat. If it cannot go on, it calls `fail`, which must end the process.
-    pub fn start(&mut self, handler: MessageHandler, fail: fn(&str) -> !) -> io::Result<()> {
+    ///
+    /// One that `is_polite` preempts nobody when it wakes. It runs once the rank yields in a wait, or at the end of the rank's
+    /// time slice, a few milliseconds later at most. That suits a rank with a core to itself.
+    pub fn start(&mut self, handler: MessageHandler, fail: fn(&str) -> !, is_polite: bool) -> io::Result<()> {
         let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
         self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
+            if is_polite {
+                process::renounce_preempting();
+            }
             process::request_time_slice(TIME_SLICE);
             // Only this thread can bring a lease back.
             gate::exempt_this_thread();

@@ -44,7 +44,7 @@ impl Pair {
                 Author::Local(_) => holder.send_note(1 - node, message),
                 _ => holder.deliver(0, message),
             });
-            heartbeat.start(handler, |reason| panic!("{reason}")).unwrap();
+            heartbeat.start(handler, |reason| panic!("{reason}"), false).unwrap();
             heartbeat
         });
         Self { board, directory, mailboxes: pulses.each_ref().map(HeartbeatThread::queues), pulses }

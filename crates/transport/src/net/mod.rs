@@ -31,6 +31,8 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn needs_driving(&self) -> bool;
     /// Whether its data goes by libfabric.
     fn has_rdma(&self) -> bool;
+    /// Runs the channels' tick now if it is due within `lead`, so that it wakes no thread. A `gather` must follow.
+    fn tick_early(&mut self, lead: Duration);
     /// Says how many ranks there are to a core.
     fn set_crowding(&mut self, crowding: usize);
     /// Whether frames may need repair, which takes a `gather`.

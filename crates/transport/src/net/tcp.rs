@@ -211,6 +211,10 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
         self.has_rdma
     }
 
+    fn tick_early(&mut self, lead: Duration) {
+        self.channels.tick_early(lead);
+    }
+
     fn set_crowding(&mut self, crowding: usize) {
         self.channels.set_crowding(crowding);
     }
