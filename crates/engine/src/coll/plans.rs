@@ -56,14 +56,18 @@ impl<M: Clone> Plans<M> {
         call: &Call,
         signature: Signature,
     ) -> usize {
-        match self.latest {
-            Some(latest) if self.kept[latest].call == *call => latest,
-            _ => self.look_up(worker, peer_table, call, signature),
-        }
+        self.latest_for(call).unwrap_or_else(|| self.look_up(worker, peer_table, call, signature))
     }
 
+    /// The plan that was used last, if it is this call's.
+    #[inline(always)]
+    pub fn latest_for(&self, call: &Call) -> Option<usize> {
+        self.latest.filter(|&latest| self.kept[latest].call == *call)
+    }
+
+    /// Like [`find`](Self::find), for a call that is not the latest.
     #[inline(never)]
-    fn look_up<F: Fabric>(
+    pub fn look_up<F: Fabric>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,

@@ -81,15 +81,22 @@ impl<F: Fabric> Collectives<F> {
         signature: Signature,
     ) -> Option<usize> {
         let Collectives { calls, segment, lane_queues, unexpected, .. } = self;
-        if call.lane(peer_table.size()) != Lane::Small
-            || call.in_place && call.collective == Collective::Alltoall
-            || matches!(operator, Some((Operator::User(_), _)))
+        if matches!(operator, Some((Operator::User(_), _)))
             || unexpected.iter().any(|early| early.envelope.signature != signature)
         {
             return None;
         }
         let (segment, lane_queue) = (segment.as_ref()?, &mut lane_queues[Lane::Small as usize]);
-        let plan = lane_queue.plans.find(worker, peer_table, call, signature);
+        let plan = match lane_queue.plans.latest_for(call) {
+            Some(plan) => plan,
+            // No such call ever has a plan in this cache.
+            None if call.lane(peer_table.size()) != Lane::Small
+                || call.in_place && call.collective == Collective::Alltoall =>
+            {
+                return None;
+            }
+            None => lane_queue.plans.look_up(worker, peer_table, call, signature),
+        };
         let (running_plan, memory) = (&mut lane_queue.plans[plan], &mut lane_queue.memory);
         running_plan.needed_steps?;
         let (fabric, half) = (&mut worker.fabric, lane_queue.finished % 2);

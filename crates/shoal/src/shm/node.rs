@@ -194,10 +194,11 @@ impl Node {
 
     #[inline(always)]
     pub fn signal(&self, At(segment, offset): At<Region>, counter: Counter) {
-        segment.word(offset + 8).store(counter.signature[0], Relaxed);
-        segment.word(offset + 16).store(counter.signature[1], Relaxed);
+        let [value, first, second] = segment.words(offset);
+        first.store(counter.signature[0], Relaxed);
+        second.store(counter.signature[1], Relaxed);
         // Release: pairs with the acquire in `observe`.
-        segment.word(offset).store(counter.value, Release);
+        value.store(counter.value, Release);
         self.wake_watchers();
     }
 
