@@ -14,3 +14,6 @@
 | A step alone, ms | 23.6, 26.4, 23.4 | 21.7, 34.5, 22.9 | 16.6, 24.9, 18.9 | 20.9, 21.2, 22.0 |
 
 By medians that is 0.85 of the best peer's speed, and 0.79 before the mends, which is within the noise. Start-up read a hop of 0.6 to 0.8 ms and a message of 10 us, and a bare allreduce took 10 ms.
+
+**The next question.** Where does a step's extra time go there: into the one round to 63 peers, into datagrams that are sent again though merely late, or into waiting awake?
+Forced plans and counts of packets on the same 64 machines can tell. One machine has no tunnels to load.
