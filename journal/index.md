@@ -8,6 +8,8 @@
 - [steady-choice](steady-choice.md): start-up keeps usual values for the cores, so every start chooses the same plan.
 - [two-hops](two-hops.md): a fast card takes 32 messages of a round side by side, so 1,024 nodes need two rounds.
 - [noisy-machines](noisy-machines.md): a rank with its own core stays awake, and start-up times a train of messages.
+- [one-interpreter](one-interpreter.md): the short path runs the executor's own code, compiled without what it does not need.
+- [no-interruptions](no-interruptions.md): the library's threads take their turns in a stepping rank's waits.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
