@@ -85,7 +85,7 @@ impl Runtime {
             directory,
             secret,
             endpoint,
-            device,
+            carrier,
             segment,
             control,
             emulated_network,
@@ -118,7 +118,7 @@ impl Runtime {
             warn: warnings::warn,
         };
         let fabric = RealFabric::new(
-            network.open(device)?,
+            network.open(carrier)?,
             heartbeat,
             segment,
             me,
@@ -156,7 +156,9 @@ impl Runtime {
         let me = state.engine.config().me;
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
+        let can_be_woken = state.engine.fabric().can_wake();
         state.backoff.set_surroundings(Surroundings {
+            can_be_woken,
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,
