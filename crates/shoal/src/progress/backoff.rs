@@ -13,13 +13,15 @@ use shoal_wire::Sources;
 
 use super::home::Home;
 use super::limits::{
-    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, SAMPLE_YIELDS,
+    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, ROOMY_HOP, SAMPLE_YIELDS,
     SHARED_CORE_ONE_IN, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
 
 /// What start-up knows of a process's place.
 #[derive(Clone, Copy)]
 pub struct Surroundings {
+    /// Whether frames from other nodes end a sleep at once.
+    pub can_be_woken: bool,
     pub hop: Duration,
     /// Ranks to a core.
     pub crowding: usize,
@@ -39,8 +41,9 @@ impl Surroundings {
 
 #[derive(Default)]
 pub struct Backoff {
-    /// These seven are about the time since anything last moved.
+    /// These eight are about the time since anything last moved.
     spins: u32,
+    has_invited: bool,
     first_yield: Option<Instant>,
     waited: Duration,
     /// What `waited` was at the last sample, and how much of it has passed in samples that lost the core.
@@ -49,7 +52,10 @@ pub struct Backoff {
     is_drowsy: bool,
     is_exhausted: bool,
 
+    has_roomy_hops: bool,
     has_long_hops: bool,
+    /// Whether frames would not end a sleep, so that a waiter on a core of its own takes none.
+    is_unwakeable: bool,
     may_own_core: bool,
     pub is_idle_spare: bool,
     home: Option<Home>,
@@ -60,7 +66,9 @@ pub struct Backoff {
 
 impl Backoff {
     pub fn set_surroundings(&mut self, surroundings: Surroundings) {
+        self.has_roomy_hops = surroundings.hop >= ROOMY_HOP && surroundings.crowding == 1;
         self.has_long_hops = surroundings.hop >= LONG_HOP;
+        self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
     }
 
@@ -74,7 +82,7 @@ impl Backoff {
     #[inline]
     pub fn renew(&mut self) {
         (self.spins, self.first_yield, self.is_drowsy, self.is_exhausted) = (0, None, false, false);
-        self.waited = Duration::ZERO;
+        (self.waited, self.has_invited) = (Duration::ZERO, false);
     }
 
     /// A short sleep has run to its end and brought nothing.
@@ -117,6 +125,13 @@ impl Backoff {
         self.is_crowded
     }
 
+    /// Whether a caller that waits for another node should yield once. The heartbeat thread does not preempt it, and its
+    /// turn costs least at the start of such a wait.
+    #[inline]
+    pub fn invites_helpers(&mut self) -> bool {
+        self.has_roomy_hops && !std::mem::replace(&mut self.has_invited, true)
+    }
+
     /// A pass over `sources` has found nothing. Returns whether the caller should yield.
     #[inline]
     pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
@@ -146,7 +161,8 @@ impl Backoff {
         }
         let waited = now - *self.first_yield.get_or_insert(now);
         self.waited = waited;
-        let stays_awake = may_sleep && self.owns_core() && waited < OWN_CORE_YIELD_TIME;
+        let stays_awake =
+            may_sleep && self.owns_core() && (self.is_unwakeable || waited < OWN_CORE_YIELD_TIME);
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME && !stays_awake;
         if waited >= LONGEST_YIELD_TIME && !stays_awake {
             self.is_exhausted = true;
@@ -183,8 +199,14 @@ mod tests {
         Backoff { spins: SPIN_PASSES, first_yield, is_crowded, ..Backoff::default() }
     }
 
-    const ROOMY: Surroundings =
-        Surroundings { hop: Duration::from_millis(1), crowding: 1, locals: 2, cores: 3, quota_cores: None };
+    const ROOMY: Surroundings = Surroundings {
+        can_be_woken: true,
+        hop: Duration::from_millis(1),
+        crowding: 1,
+        locals: 2,
+        cores: 3,
+        quota_cores: None,
+    };
     const NEAR: Surroundings = Surroundings { hop: Duration::from_micros(50), cores: 2, ..ROOMY };
 
     /// After how many milliseconds a waiter first sleeps. It yields once a microsecond, and `stall` says for how long it
@@ -192,7 +214,7 @@ mod tests {
     fn sleeps_after_ms(surroundings: Surroundings, stall: (Duration, bool)) -> u128 {
         let (mut backoff, mut now, mut preemptions) = (Backoff::default(), Instant::now(), 0);
         backoff.set_surroundings(surroundings);
-        for micros in 1.. {
+        for micros in 1..2_000_000 {
             backoff.give_way(true, now, || preemptions);
             if backoff.is_drowsy() || backoff.is_exhausted() {
                 break;
@@ -212,6 +234,13 @@ mod tests {
                 assert!((250..255).contains(&sleeps_after_ms(surroundings, stall)));
             }
         }
+    }
+
+    #[test]
+    fn a_rank_that_frames_would_not_wake_sleeps_only_on_a_shared_core() {
+        let unwakeable = Surroundings { can_be_woken: false, ..NEAR };
+        assert_eq!(sleeps_after_ms(unwakeable, (Duration::ZERO, false)), 1999);
+        assert_eq!(sleeps_after_ms(unwakeable, (Duration::from_millis(1), true)), 10);
     }
 
     #[test]

@@ -103,6 +103,12 @@ impl Header {
         self.kind_and_length >> 24 == u32::from(SENDER + p2p::EAGER)
     }
 
+    /// Whether the frame is from the sender or the receiver of a point-to-point message.
+    #[inline]
+    pub fn is_point_to_point(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Sender(_) | Frame::Receiver(_)))
+    }
+
     /// Whether the frame is a whole message, or a batch of one-sided commands that will be answered.
     #[inline]
     pub fn may_be_in_dialogue(&self) -> bool {
@@ -169,6 +175,17 @@ impl Header {
         }
         let changed = Self::new(self.comm(), Frame::Coll(CollFrame::Changed), self.length(), self.sequence);
         Self { payload_checksum, ..changed }.with_checksum()
+    }
+
+    /// Whether the frame is part of a message that has a [guard](crate::BufferGuard). Its receiver then finds out if the program
+    /// has changed the data, so a later copy of it only needs a [checksum of its own](Self::summed_afresh).
+    pub fn is_guarded(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { guard: Some(_), .. })))
+    }
+
+    /// The header for a copy of the payload, whatever that now holds.
+    pub fn summed_afresh(self, copy: &[u8]) -> Self {
+        Self { payload_checksum: checksum(copy), ..self }.with_checksum()
     }
 
     /// The header as it leaves the node.
@@ -255,6 +272,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 31);
+        assert_eq!(known, 32);
     }
 }
