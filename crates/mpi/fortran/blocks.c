@@ -26,8 +26,9 @@ __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
 /* The plug-in gives this one to a file that has real(10) and calls MPI_Type_match_size. See src/format.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_matches_extended_[];
 
-/* The modules for another compiler than gfortran have this. See src/dialect.rs. */
-__attribute__((weak, visibility("hidden"))) void shoal_show_descriptors(void);
+/* The modules for another compiler than gfortran replace this. See src/dialect.rs.
+ * It is defined, since in a library gold gives a hidden function that is missing an address. */
+__attribute__((weak, visibility("hidden"))) void shoal_show_descriptors(void) {}
 
 #define NOTE(block) \
     extern char block[]; \
@@ -47,8 +48,7 @@ __attribute__((constructor(101))) static void note_blocks(void) {
     NOTE(mpi_f08_status_ignore_);
     NOTE(mpi_f08_statuses_ignore_);
 
-    if (shoal_show_descriptors)
-        shoal_show_descriptors();
+    shoal_show_descriptors();
 
     static const char here;
     mpi_shoal_note_flags(&here);
