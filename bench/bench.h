@@ -7,6 +7,7 @@
 static int rank, size;
 
 static inline void begin(int *argc, char ***argv) {
+    setenv("SHOAL_COMPRESSION", "off", 0); /* this data would shrink fifty times, as no model's does */
     MPI_Init(argc, argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -91,6 +91,7 @@ static int run_pass(void *unused) {
 }
 
 int main(int argc, char **argv) {
+    setenv("SHOAL_COMPRESSION", "off", 0); /* constant data would hardly load the link */
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -90,6 +90,7 @@ static double rate_mbit_s(bool outward) {
 }
 
 int main(int argc, char **argv) {
+    setenv("SHOAL_COMPRESSION", "off", 0); /* constant data would hardly load the link */
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

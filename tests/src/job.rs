@@ -48,7 +48,8 @@ impl Job {
             program: program.path.clone(),
             arguments: words(arguments),
             options: Vec::new(),
-            environment: Vec::new(),
+            // The programs' patterns would shrink fifty times, and no longer load the links that they are meant to.
+            environment: vec![("SHOAL_COMPRESSION".to_owned(), "off".to_owned())],
             wrappers: Vec::new(),
             timeout: TIMEOUT,
             reports_progress: false,

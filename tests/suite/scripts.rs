@@ -9,7 +9,13 @@ use shoal_tests::{Turn, repository};
 #[track_caller]
 fn passes(cores: usize, command: &str) {
     let _turn = Turn::wait(cores);
-    let status = Command::new("sh").args(["-c", command]).current_dir(repository()).status().unwrap();
+    // As for a `Job`: the programs' patterns must load the links.
+    let status = Command::new("sh")
+        .args(["-c", command])
+        .env("SHOAL_COMPRESSION", "off")
+        .current_dir(repository())
+        .status()
+        .unwrap();
     assert!(status.success(), "`{command}` ended with {status}");
 }
 

@@ -6,6 +6,7 @@
 
 pub mod arguments;
 mod biased;
+mod compression;
 mod crc;
 pub mod cycles;
 pub mod descriptor;
@@ -48,6 +49,7 @@ pub mod unwinding;
 pub mod warden;
 
 pub use biased::{BiasedGuard, BiasedMutex};
+pub use compression::Compressor;
 pub use file_limit::with_hard_limit;
 pub use hints::Intent;
 pub use lines::{Line, Lines};

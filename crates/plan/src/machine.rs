@@ -109,6 +109,11 @@ fn transfer_ns(bytes: usize, bytes_per_ms: usize) -> usize {
     (bytes as u128 * NS_PER_MS as u128 / bytes_per_ms.max(1) as u128) as usize
 }
 
+/// A slab that begins in the middle of a double could not be compressed.
+fn whole_words(bytes: usize) -> usize {
+    (bytes - bytes % size_of::<f64>()).max(1)
+}
+
 /// What counts of the *tail* of a broadcast or a reduce: the time for which its data is still on the way after the
 /// sources have returned. They may be one call ahead, so two calls in a row wait for one tail.
 pub(crate) fn overlapped_ns(tail_ns: usize) -> usize {
@@ -155,13 +160,14 @@ impl Machine {
 
     /// The size of one message of a long stream.
     pub(crate) fn slab_bytes(&self) -> usize {
-        (self.window_bytes() / SLABS_PER_WINDOW).max(1)
+        whole_words(self.window_bytes() / SLABS_PER_WINDOW)
     }
 
     /// The same for a stream that steps often run beside. A small message may wait for a whole slab, so each takes
     /// little longer than a hop.
     pub(crate) fn short_slab_bytes(&self) -> usize {
-        (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(self.slab_bytes().min(LEAST_SHORT_SLAB_BYTES))
+        whole_words(self.window_bytes() / SHORT_SLABS_PER_WINDOW)
+            .max(self.slab_bytes().min(LEAST_SHORT_SLAB_BYTES))
     }
 
     /// The most slots in a ring of an all-to-all between nodes. A communicator with `locals` of a node's ranks gets that share

@@ -216,6 +216,11 @@ impl Signature {
         self.name_code() != DUPLICATION && self.name_code() < EXCHANGE
     }
 
+    /// Whether it is an all-to-all, an alltoallv or an alltoallw.
+    pub fn is_all_to_all(self) -> bool {
+        matches!(self.name_code(), 5 | 7 | 17)
+    }
+
     fn name_code(self) -> u64 {
         self.0[1] >> (BYTES_BITS + OPERATOR_BITS)
     }

@@ -112,6 +112,7 @@ impl shoal_wire::Memory for Port {
 
     shoal_wire::plain_answers!(
         tidy,
+        compression,
         copy_uncached,
         store_fence,
         is_fragmented,

@@ -1,6 +1,7 @@
 //! Collectives, their operations and their costs.
 
 mod against_reference;
+mod compression;
 mod reductions;
 mod tidal_model;
 mod topologies;

@@ -13,7 +13,7 @@ pub struct Sample {
     pattern: Pattern,
 }
 
-/// What a rank gives and should get. All values are whole numbers, so sums are exact.
+/// What a rank gives and should get. Operands are whole numbers, so sums are exact. Other data is noise, which is not compressed.
 struct Pattern {
     case: Case,
     rank: Rank,
@@ -64,25 +64,33 @@ impl Pattern {
         match self.case.op {
             // The ranks add 0, 1, 2, ... to a base, starting from one that is drawn for each element.
             Some(_) => (self.draw(0, index) + (self.draw(1, index) + self.rank) % self.size) as f64,
-            None => self.draw(self.rank, index) as f64,
+            None => self.noise(self.rank, index),
         }
     }
 
     fn expected(&self, index: usize) -> f64 {
         let (block, size) = (self.case.bytes / ELEMENT_BYTES, self.size);
-        (match (self.case.op, self.case.collective) {
-            (Some(Op::Min), _) => self.draw(0, index),
-            (Some(Op::Sum), _) => size * self.draw(0, index) + size * (size - 1) / 2,
-            (None, Kind::Allgather) => self.draw(index / block, index % block),
-            (None, Kind::Alltoall) => self.draw(index / block, self.rank * block + index % block),
-            (None, _) => self.draw(self.case.root, index),
-        }) as f64
+        match (self.case.op, self.case.collective) {
+            (Some(Op::Min), _) => self.draw(0, index) as f64,
+            (Some(Op::Sum), _) => (size * self.draw(0, index) + size * (size - 1) / 2) as f64,
+            (None, Kind::Allgather) => self.noise(index / block, index % block),
+            (None, Kind::Alltoall) => self.noise(index / block, self.rank * block + index % block),
+            (None, _) => self.noise(self.case.root, index),
+        }
     }
 
     /// A number below 2³² that every rank can work out.
     fn draw(&self, stream: usize, index: usize) -> usize {
-        let seed = (self.serial << 44) ^ ((stream as u64) << 28) ^ index as u64;
-        fastrand::Rng::with_seed(seed).u32(..) as usize
+        self.generator(stream, index).u32(..) as usize
+    }
+
+    /// The same for a finite number whose other 63 bits are random.
+    fn noise(&self, stream: usize, index: usize) -> f64 {
+        f64::from_bits(self.generator(stream, index).u64(..) & !(1 << 52))
+    }
+
+    fn generator(&self, stream: usize, index: usize) -> fastrand::Rng {
+        fastrand::Rng::with_seed((self.serial << 44) ^ ((stream as u64) << 28) ^ index as u64)
     }
 }
 

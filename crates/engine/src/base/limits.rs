@@ -317,7 +317,14 @@ pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);
 /// their headers they fill two and four of a network stack's largest packets.
 pub(crate) const FRAME_BYTES: [usize; 2] = [table(122 << 10, 1 << 10), table(244 << 10, 3 << 10)];
 
-/// The same for the parts of a long fetch, each of which is a system call.
+/// The shortest frame that is compressed. Sampling a shorter one would read over half of it.
+pub(crate) const COMPRESSED_FRAME_BYTES: usize = table(4 << 10, 256);
+/// What one core compresses and another expands, one after the other. See journal/compression.md.
+pub(crate) const CODED_BYTES_PER_MS: usize = 2_000_000;
+/// However slow the link, a frame goes as it is unless this share of it is saved.
+pub(crate) const LEAST_SAVING_ONE_IN: usize = 16;
+
+/// Like [`FRAME_BYTES`], for the parts of a long fetch, each of which is a system call.
 pub(crate) const FETCHED_BYTES: [usize; 2] = [64 << 10, 256 << 10];
 
 /// A plan's receive of at least this size is posted in the transport, which then saves a copy but makes one more system call.

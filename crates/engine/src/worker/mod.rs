@@ -1,6 +1,7 @@
 //! The worker, as in UCX: the state that all the communicators of one process share.
 
 mod buffer_guard;
+mod compression;
 mod health;
 mod in_place;
 mod large_lanes;
@@ -21,6 +22,7 @@ use shoal_wire::{At, Event, Fabric, Header, Process, RangeSet};
 
 pub use self::buffer_guard::Guarding;
 pub(crate) use self::buffer_guard::{BufferGuards, Excerpt};
+pub(crate) use self::compression::Recoded;
 pub(crate) use self::health::{
     Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Health, Joined, Manner,
     Outages, Retraction, Subject,
@@ -188,8 +190,8 @@ impl<F: Fabric> Worker<F> {
         sorted_indices.below(layout.size()).map(|sorted_index| layout.rank_at_sorted(sorted_index)).collect()
     }
 
-    /// Sends a frame to another process, with checksums if it crosses the network. The payload is summed
-    /// unless the header has its checksum.
+    /// Sends a frame to another process. If it crosses the network it gets checksums, and may be compressed. The payload is
+    /// summed unless the header has its checksum.
     #[inline(always)]
     pub fn send_frame(
         &mut self,
@@ -203,9 +205,16 @@ impl<F: Fabric> Worker<F> {
             return self.fabric.send(to, lane, &header, payload);
         }
         // Pack fragmented data once, or the checksum and the socket would each pack it.
+        let mut packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, header.length()));
+        let dense = packed.as_ref().map_or(payload, |packed| At(&packed.memory, 0));
+        if let Some(compressed) = self.compress(lane, &header, dense) {
+            header = compressed.header;
+            if let Some(original) = packed.replace(compressed.payload) {
+                self.recycle(original);
+            }
+        }
         let bytes = header.length();
         self.pacing.note_sent(bytes);
-        let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
             packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
         if bytes > 0 && header.payload_checksum == 0 {

@@ -83,6 +83,7 @@ impl shoal_wire::Memory for Post {
 
     shoal_wire::plain_answers!(
         tidy,
+        compression,
         copy_uncached,
         store_fence,
         is_fragmented,

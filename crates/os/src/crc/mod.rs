@@ -73,6 +73,13 @@ impl Region {
     }
 }
 
+/// Like [`Region::extend_checksum`], for private bytes.
+#[inline]
+pub(crate) fn extend_by_slice(sum: u32, bytes: &[u8]) -> u32 {
+    // SAFETY: the slice holds its own length.
+    unsafe { extend(sum, bytes.as_ptr(), bytes.len()) }
+}
+
 /// Extends a sum by the bytes of a source, and may store them at a target.
 type Kernel = unsafe fn(u32, *const u8, *mut u8, usize) -> u32;
 

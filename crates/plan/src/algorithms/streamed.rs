@@ -20,13 +20,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::builder::{PlanBuilder, Ring, await_one, copy, cut};
+use crate::builder::{PlanBuilder, Ring, await_one, copy, cut, cut_bytes};
 use crate::limits::{DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
 use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
-    Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand, single_copy,
-    zero_copy,
+    Algorithm, BufferOffset, Call, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand,
+    single_copy, zero_copy,
 };
 
 const PACK_LOCAL: usize = 0;
@@ -83,6 +83,11 @@ impl Algorithm for Streamed {
     }
 }
 
+/// Runs are cut between doubles, if they can hold such. A slab that began in the middle of one could not be compressed.
+fn word_bytes(call: &Call) -> usize {
+    if call.bytes.is_multiple_of(size_of::<f64>()) { size_of::<f64>() } else { 1 }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Shape {
     /// Whether a rank has a different block for each rank.
@@ -124,7 +129,10 @@ impl Shape {
         };
         let most_senders = if is_packed { (most_bytes / run_bytes).max(1) } else { 1 };
         let (groups, parts) = (locals.div_ceil(most_senders), run_bytes.div_ceil(most_bytes));
-        let (rounds, slab_bytes) = (groups * parts, locals.div_ceil(groups) * run_bytes.div_ceil(parts));
+        let (rounds, slab_bytes) = (
+            groups * parts,
+            locals.div_ceil(groups) * cut_bytes(run_bytes, word_bytes(call), parts, 0).len(),
+        );
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
         let window_bytes =
@@ -337,7 +345,10 @@ impl Remote {
         // Each sender starts at another part. Otherwise one rank would unpack slab after slab while the others idle.
         let parts = (rounds - group).div_ceil(groups);
         let part = (turn / groups + group * parts / groups) % parts;
-        Contents { senders: cut(locals, groups, group), part: cut(run_bytes, parts, part) }
+        Contents {
+            senders: cut(locals, groups, group),
+            part: cut_bytes(run_bytes, word_bytes(call), parts, part),
+        }
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.

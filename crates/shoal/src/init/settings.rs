@@ -28,6 +28,8 @@ pub struct Settings {
     pub checkpoint_directory: Option<PathBuf>,
     /// `SHOAL_CHECKPOINT_INTERVAL`
     pub checkpoint_interval: Duration,
+    /// `SHOAL_COMPRESSION`
+    pub compression: bool,
     /// `SHOAL_DEADLINE`
     pub deadline: Duration,
     /// `SHOAL_EMULATION`
@@ -207,6 +209,13 @@ pub const SETTINGS: &[Setting] = &[
         default: "10m",
         about: "The first commit goes to disk, and then the next that comes this long after the last that did.",
         apply: |settings, text| duration(text).map(|time| settings.checkpoint_interval = time),
+    },
+    Setting {
+        name: "SHOAL_COMPRESSION",
+        takes: "on or off",
+        default: "on",
+        about: "Whether large messages for other nodes are compressed where that saves time.",
+        apply: |settings, text| switch(text).map(|on| settings.compression = on),
     },
     Setting {
         name: "SHOAL_CONGESTION",
@@ -460,6 +469,7 @@ impl Default for Settings {
             before_restart: None,
             checkpoint_directory: None,
             checkpoint_interval: Duration::from_secs(10 * 60),
+            compression: true,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
             excused: None,

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_os::descriptor::{Checked, await_input};
-use shoal_os::{Intent, Operator, Region};
+use shoal_os::{Compressor, Intent, Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_wire::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Mapped, Memory, Process,
-    SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
+    At, BrokenLink, Compressed, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Mapped, Memory,
+    Process, SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
 };
 
 use super::flood::{Flood, Source};
@@ -35,6 +35,9 @@ pub struct RealFabric {
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
     is_threaded: bool,
+    /// Off until start-up has measured the links, whose rates compression would flatter.
+    may_compress: bool,
+    compressor: Compressor,
     /// Passes since the network was last asked.
     local_passes: u32,
     flood: Flood,
@@ -78,6 +81,8 @@ impl RealFabric {
             started: Instant::now(),
             view: None,
             is_threaded: false,
+            may_compress: false,
+            compressor: Compressor::default(),
             local_passes: 0,
             flood: Flood::default(),
             turn: None,
@@ -108,6 +113,11 @@ impl RealFabric {
     /// Says that any of the program's threads may call at any time.
     pub fn expect_threads(&mut self) {
         self.is_threaded = true;
+    }
+
+    /// Lets the engine compress frames for other nodes.
+    pub(crate) fn allow_compression(&mut self) {
+        self.may_compress = true;
     }
 
     /// Copies of the descriptors that announce work.
@@ -336,6 +346,27 @@ impl Memory for RealFabric {
         is_uncached: bool,
     ) -> u32 {
         from.0.copy_and_checksum(sum, from.1, (to.0, to.1), bytes, is_uncached)
+    }
+
+    fn compress(
+        &mut self,
+        from: At<Region>,
+        bytes: usize,
+        to: &Region,
+        most_bytes: usize,
+    ) -> Option<Compressed> {
+        let (bytes, checksum) = self
+            .may_compress
+            .then(|| self.compressor.compress((from.0, from.1, bytes), to, most_bytes))??;
+        Some(Compressed { bytes, checksum })
+    }
+
+    fn expanded_bytes(&mut self, from: At<Region>, bytes: usize) -> Option<usize> {
+        Compressor::expanded_bytes((from.0, from.1, bytes))
+    }
+
+    fn expand(&mut self, from: At<Region>, bytes: usize, to: &Region, expanded_bytes: usize) -> Option<u32> {
+        self.compressor.expand((from.0, from.1, bytes), to, expanded_bytes)
     }
 
     fn is_scattered(&self, memory: &Region) -> bool {

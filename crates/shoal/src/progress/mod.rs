@@ -148,8 +148,11 @@ impl Runtime {
     }
 
     /// Fits the choice of algorithms, and the way of waiting, to what was measured at start-up.
-    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory) {
+    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory, may_compress: bool) {
         let mut state = self.lock.enter();
+        if may_compress {
+            state.engine.fabric().allow_compression();
+        }
         state.engine.set_machine(machine);
         state.engine.fabric().set_crowding(machine.crowding, directory);
         state.backoff.set_hop(Duration::from_nanos(machine.hop_ns as u64));

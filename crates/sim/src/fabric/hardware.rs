@@ -60,6 +60,8 @@ pub struct Habits {
     pub counts_leading: bool,
     /// Whether frames are left for the next pass when the engine allows that.
     pub cuts_passes: bool,
+    /// Whether frames for other nodes may be compressed.
+    pub compresses: bool,
     /// Whether the programs claim to have other threads. That rightly keeps hopeless waits from failing, so a seed does
     /// not choose it for programs that may have such waits.
     pub has_other_callers: bool,
@@ -87,6 +89,7 @@ impl Habits {
             books_link: rng.bool(),
             counts_leading: rng.bool(),
             cuts_passes: rng.bool(),
+            compresses: rng.bool(),
             has_other_callers: false,
         }
     }

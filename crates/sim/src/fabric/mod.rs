@@ -42,14 +42,14 @@ use memory::{Owner, RUBBISH};
 pub use network::Packets;
 use network::Route;
 use rings::Frame;
-use shoal_os::Region;
+use shoal_os::{Compressor, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
 use shoal_transport::channel::{self, Arrival};
 use shoal_transport::link::Span;
 use shoal_wire::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process, SharedMemory,
-    Sources, Staging, StagingClaim, Transfer, Transport,
+    At, BrokenLink, Compressed, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process,
+    SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
 };
 pub use world::{Damage, OUTAGE_DEADLINE};
 use world::{Happening, SharedSegment};
@@ -96,6 +96,9 @@ pub struct Port {
     pub fenced_copies: usize,
     /// How many fences that took.
     pub store_fences: usize,
+    /// By how much compression has shortened this process's frames.
+    pub saved_bytes: usize,
+    compressor: Compressor,
 }
 
 impl Port {
@@ -114,6 +117,8 @@ impl Port {
             unfenced_copies: 0,
             fenced_copies: 0,
             store_fences: 0,
+            saved_bytes: 0,
+            compressor: Compressor::default(),
         }
     }
 
@@ -277,6 +282,13 @@ impl Port {
     }
 }
 
+/// A range in real memory, for the production code that takes no other.
+fn real_copy(At(memory, offset): At<Memory>, bytes: usize) -> Region {
+    let region = Region::zeroed(bytes);
+    region.write(0, &memory.read(offset, bytes));
+    region
+}
+
 impl shoal_wire::Memory for Port {
     type Region = Memory;
     type Operator = Operator;
@@ -330,6 +342,34 @@ impl shoal_wire::Memory for Port {
 
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
         shoal_wire::checksum(&from.0.read(from.1, bytes))
+    }
+
+    fn compress(
+        &mut self,
+        from: At<Memory>,
+        bytes: usize,
+        to: &Memory,
+        most_bytes: usize,
+    ) -> Option<Compressed> {
+        let room = self.habits.compresses.then(|| Region::zeroed(most_bytes))?;
+        let (code_bytes, checksum) =
+            self.compressor.compress((&real_copy(from, bytes), 0, bytes), &room, most_bytes)?;
+        self.work(2 * bytes);
+        self.saved_bytes += bytes - code_bytes;
+        to.write(0, &room.to_vec(0, code_bytes));
+        Some(Compressed { bytes: code_bytes, checksum })
+    }
+
+    fn expanded_bytes(&mut self, from: At<Memory>, bytes: usize) -> Option<usize> {
+        Compressor::expanded_bytes((&real_copy(from, bytes), 0, bytes))
+    }
+
+    fn expand(&mut self, from: At<Memory>, bytes: usize, to: &Memory, expanded_bytes: usize) -> Option<u32> {
+        let room = Region::zeroed(expanded_bytes);
+        let checksum = self.compressor.expand((&real_copy(from, bytes), 0, bytes), &room, expanded_bytes);
+        self.work(expanded_bytes);
+        to.write(0, &room.to_vec(0, expanded_bytes));
+        checksum
     }
 
     fn is_scattered(&self, memory: &Memory) -> bool {

@@ -180,10 +180,17 @@ pub fn rng_for(seed: u64, purpose: impl Hash) -> Rng {
     Rng::with_seed(FxBuildHasher.hash_one((purpose, seed))).fork()
 }
 
-/// Data that is different for every seed and purpose, so that stale bytes never pass for fresh ones.
+/// Data that is different for every seed and purpose, so that stale bytes never pass for fresh ones. One seed in three has
+/// land in it: runs of zeroes, which can be compressed.
 pub fn data(seed: u64, purpose: impl Hash, bytes: usize) -> Vec<u8> {
-    let mut data = vec![0; bytes];
-    rng_for(seed, purpose).fill(&mut data);
+    let (mut data, mut rng) = (vec![0; bytes], rng_for(seed, purpose));
+    rng.fill(&mut data);
+    if seed.is_multiple_of(3) {
+        for stretch in data.chunks_mut(1000).skip(1) {
+            let coast = rng.usize(..stretch.len());
+            stretch[coast..].fill(0);
+        }
+    }
     data
 }
 

@@ -11,6 +11,14 @@ impl<M> Clone for At<'_, M> {
 
 impl<M> Copy for At<'_, M> {}
 
+/// What [`Memory::compress`] has made.
+pub struct Compressed {
+    /// The length of the compressed form.
+    pub bytes: usize,
+    /// The checksum of the very bytes that were compressed, whoever wrote to them meanwhile.
+    pub checksum: u32,
+}
+
 /// Allocates, copies, reduces and checksums. No method keeps hold of memory that it is passed.
 pub trait Memory {
     /// A cheap handle to some bytes: a caller's buffer, scratch, a shared segment or a frame's payload.
@@ -68,6 +76,25 @@ pub trait Memory {
         bytes: usize,
         is_uncached: bool,
     ) -> u32;
+    /// Compresses a range into the start of `to`, unless that would take more than `most_bytes`.
+    fn compress(
+        &mut self,
+        from: At<Self::Region>,
+        bytes: usize,
+        to: &Self::Region,
+        most_bytes: usize,
+    ) -> Option<Compressed>;
+    /// The length that a compressed form claims for its original.
+    fn expanded_bytes(&mut self, from: At<Self::Region>, bytes: usize) -> Option<usize>;
+    /// Undoes [`compress`](Self::compress) into the start of `to`, and returns the checksum. `None` if the range is not the
+    /// compressed form of `expanded_bytes`. It takes any bytes.
+    fn expand(
+        &mut self,
+        from: At<Self::Region>,
+        bytes: usize,
+        to: &Self::Region,
+        expanded_bytes: usize,
+    ) -> Option<u32>;
     /// Whether memory lies in many runs, which makes it dear to fetch from or into.
     fn is_scattered(&self, memory: &Self::Region) -> bool;
     /// Whether memory is known to have no bytes.

@@ -9,7 +9,7 @@ mod transport;
 
 pub use self::control::Control;
 pub use self::link_health::{BrokenLink, LinkHealth};
-pub use self::memory::{At, Memory};
+pub use self::memory::{At, Compressed, Memory};
 pub use self::shared_memory::{Counter, ExposedBuffer, Mapped, SharedMemory, Staging, StagingClaim};
 pub use self::transport::{Event, Sources, Transfer, Transport};
 

@@ -45,6 +45,17 @@ macro_rules! plain_answers {
             self.extend_checksum(sum, to, bytes)
         }
     };
+    (compression) => {
+        fn compress(&mut self, _from: $crate::At<Self::Region>, _bytes: usize, _to: &Self::Region, _most_bytes: usize) -> Option<$crate::Compressed> {
+            None
+        }
+        fn expanded_bytes(&mut self, _from: $crate::At<Self::Region>, _bytes: usize) -> Option<usize> {
+            None
+        }
+        fn expand(&mut self, _from: $crate::At<Self::Region>, _bytes: usize, _to: &Self::Region, _expanded_bytes: usize) -> Option<u32> {
+            None
+        }
+    };
     (is_scattered) => {
         fn is_scattered(&self, _memory: &Self::Region) -> bool {
             false

@@ -17,6 +17,9 @@ use crate::{CommId, checksum};
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
 
+/// The top bit of a frame's kind. With it, the frame [decodes](Frame::decode) only once it has been expanded.
+const COMPRESSED: u32 = 1 << 31;
+
 /// What precedes every payload. Fabrics need only its [`length`](Self::length).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -125,14 +128,35 @@ impl Header {
     }
 
     /// Whether `frame` differs from this header at most in its number and checksums, and in having only the start of the message.
-    /// A fragment's guard counts as a checksum.
+    /// A fragment's guard counts as a checksum. A collective's frame may be compressed, and is expanded from the posted buffer.
     pub fn admits(&self, frame: &Self) -> bool {
+        if frame.is_compressed() {
+            return self.is_collective() && self.admits(&frame.expanded(frame.length(), 0));
+        }
         let is_fragment = || matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { .. })));
         let flag = if frame.is_zero_copy() { coll::ZERO_COPY } else { 0 };
         (self.comm, &self.words[..2]) == (frame.comm, &frame.words[..2])
             && (self.words[2] == frame.words[2] ^ flag || is_fragment())
             && self.kind_and_length as usize
                 == frame.kind_and_length as usize + frame.following_bytes().unwrap_or(0)
+    }
+
+    /// Whether the payload is the [compressed](crate::Memory::compress) form of another.
+    #[inline(always)]
+    pub fn is_compressed(&self) -> bool {
+        self.kind_and_length & COMPRESSED != 0
+    }
+
+    /// The header, without checksums, for the payload's compressed form.
+    pub fn compressed(self, length: usize) -> Self {
+        let kind_and_length = (self.kind_and_length - self.length() as u32) | COMPRESSED | length as u32;
+        Self { kind_and_length, payload_checksum: 0, ..self }
+    }
+
+    /// The reverse of [`compressed`](Self::compressed), given the length and the checksum of the original.
+    pub fn expanded(self, length: usize, payload_checksum: u32) -> Self {
+        let kind_and_length = (self.kind_and_length - self.length() as u32) & !COMPRESSED | length as u32;
+        Self { kind_and_length, payload_checksum, ..self }
     }
 
     /// Whether the frame is a message of a collective's plan.

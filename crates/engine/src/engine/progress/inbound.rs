@@ -8,7 +8,7 @@ use shoal_wire::{
 
 use crate::comm::PendingCreate;
 use crate::engine::Engine;
-use crate::worker::{Answer, Landing};
+use crate::worker::{Answer, Landing, Recoded};
 
 /// A frame for a communicator that this process has not finished making.
 pub(crate) struct Premature<M> {
@@ -87,6 +87,9 @@ impl<F: Fabric> Engine<F> {
     fn handle(&mut self, event: &Event<F::Region>) -> bool {
         match *event {
             _ if self.excluded.is_some() => {}
+            Event::Frame { from, lane, ref header, ref payload } if header.is_compressed() => {
+                self.take_compressed(from, lane, header, At(&payload.0, payload.1))
+            }
             Event::Frame { from, lane, ref header, ref payload } => {
                 return self.route(from, lane, header, At(&payload.0, payload.1), Landing::Elsewhere);
             }
@@ -104,7 +107,22 @@ impl<F: Fabric> Engine<F> {
     fn take_received(&mut self, transfer: Transfer, header: &Header) {
         let (memory, offset) =
             self.worker.in_place.complete(transfer).expect("a cancelled receive has no event");
+        if header.is_compressed() {
+            return self.take_compressed(transfer.peer, transfer.lane, header, At(&memory, offset));
+        }
         self.route(transfer.peer, transfer.lane, header, At(&memory, offset), Landing::InPlace);
+    }
+
+    #[inline(never)]
+    fn take_compressed(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Region>) {
+        let original = self.worker.expand(header, payload);
+        // One that cannot be expanded is a frame of no known kind, which its communicator takes for damage.
+        let (header, at) =
+            original.as_ref().map_or((header, payload), |it| (&it.header, At(&it.payload.memory, 0)));
+        self.route(from, lane, header, at, Landing::Elsewhere);
+        if let Some(Recoded { payload, .. }) = original {
+            self.worker.recycle(payload);
+        }
     }
 
     /// Returns whether the frame was a message that no receive waited for.

@@ -131,7 +131,7 @@ pub(crate) fn calibrate(
     init::conclude(launcher)?;
     let text = launcher.get(0, MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(CalibrationError::Garbled(text))?;
-    runtime.set_machine(machine, directory);
+    runtime.set_machine(machine, directory, settings.compression);
     Ok(())
 }
 
@@ -143,7 +143,7 @@ pub(crate) fn adopt(
     me: Process,
     settings: &Settings,
 ) -> Result<(), CalibrationError> {
-    runtime.set_machine(machine, directory);
+    runtime.set_machine(machine, directory, settings.compression);
     init::check_udp(runtime, directory, me, settings, Instant::now())?;
     if settings.join == init::settings::Join::On {
         runtime.with_launcher(init::conclude).transpose()?;

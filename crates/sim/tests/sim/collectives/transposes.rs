@@ -47,11 +47,17 @@ fn plans_for_a_fast_link_are_exact() {
 /// Makes a call again and again with fresh data, while connections are reset and frames damaged.
 fn assert_repaired(setup: Setup, traffic: &Traffic, call: impl Fn(Rank) -> Call) {
     const CALLS: u64 = 4;
-    let (size, finished) = (traffic.bytes.len(), Cell::new(0));
+    let (size, finished, saved_bytes) = (traffic.bytes.len(), Cell::new(0), Cell::new(0));
+    let has_land = setup.hardware.habits.compresses;
     let inputs_of = |seed| {
         let (mut rng, mut inputs) =
             (Rng::with_seed(seed), Vec::from_iter(traffic.bytes.iter().map(|row| vec![0; row.iter().sum()])));
         inputs.iter_mut().for_each(|input| rng.fill(input));
+        // Some frames shrink and some do not, so a posted receive meets both kinds in turn.
+        for stretch in inputs.iter_mut().flat_map(|input| input.chunks_mut(9000)).filter(|_| has_land) {
+            let coast = if rng.bool() { stretch.len() } else { rng.usize(..stretch.len()) };
+            stretch[coast..].fill(0);
+        }
         inputs
     };
     let inputs: Vec<_> = (0..CALLS).map(inputs_of).collect();
@@ -62,6 +68,7 @@ fn assert_repaired(setup: Setup, traffic: &Traffic, call: impl Fn(Rank) -> Call)
                 caller.finish(caller.collective(world, call(rank), &inputs[rank])).await.unwrap();
             assert!(output == traffic.output(inputs, rank), "rank {rank} is wrong");
         }
+        saved_bytes.set(saved_bytes.get() + caller.with(|engine| engine.fabric().saved_bytes));
         finished.set(finished.get() + 1);
         caller.compute(LIMIT).await;
     };
@@ -75,6 +82,7 @@ fn assert_repaired(setup: Setup, traffic: &Traffic, call: impl Fn(Rank) -> Call)
         }
     }
     assert!(finished.get() == size && faults >= 20, "{} ranks finished, in {faults} faults", finished.get());
+    assert_eq!(saved_bytes.get() > 0, has_land);
 }
 
 fn pairs_of_ranks(machine: Machine, algorithm: Option<&str>) -> Setup {
@@ -86,6 +94,21 @@ fn assert_alltoall_repaired(machine: Machine, algorithm: &str, block_bytes: usiz
     assert_repaired(pairs_of_ranks(machine, Some(algorithm)), &traffic, |_| {
         Call::new(Collective::Alltoall, block_bytes)
     });
+}
+
+#[test]
+fn compressed_frames_are_repaired_on_every_route() {
+    for (machine, algorithm, block_bytes) in [
+        (narrow_machine(40_000), "streamed", 200_000),
+        (narrow_machine(40_000), "flat", 200_001),
+        (fast_machine(), "streamed", 400_000),
+        (fast_machine(), "flat", 800_000),
+    ] {
+        let mut setup = pairs_of_ranks(machine, Some(algorithm));
+        (setup.hardware.habits.compresses, setup.hardware.habits.takes_zero_copy) = (true, true);
+        let traffic = Traffic::new(Flow::AllToAll, 6, |_, _| block_bytes);
+        assert_repaired(setup, &traffic, |_| Call::new(Collective::Alltoall, block_bytes));
+    }
 }
 
 #[test]
