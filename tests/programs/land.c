@@ -1,6 +1,7 @@
 /* Fields with land in them, which are compressed on their way between nodes. Every word is checked. */
 #include "check.h"
 
+#include <dirent.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
@@ -47,12 +48,14 @@ static void transpose(int round, enum Way way) {
 /* What the open connections of all ranks have received. One that has been replaced no longer counts. */
 static double received_bytes(void) {
     double bytes = 0;
-    for (int descriptor = 0; descriptor < 1024; descriptor++) {
+    DIR *descriptors = opendir("/proc/self/fd");
+    for (struct dirent *entry; (entry = readdir(descriptors));) {
         struct tcp_info info = {0};
         socklen_t length = sizeof info;
-        if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0)
+        if (entry->d_name[0] != '.' && getsockopt(atoi(entry->d_name), IPPROTO_TCP, TCP_INFO, &info, &length) == 0)
             bytes += info.tcpi_bytes_received;
     }
+    closedir(descriptors);
     MPI_Allreduce(MPI_IN_PLACE, &bytes, 1, MPI_DOUBLE, MPI_SUM, WORLD);
     return bytes;
 }
@@ -65,6 +68,7 @@ static void is_not_sent(void) {
         double share = (received_bytes() - before) / crossing;
         CHECK(share < 0.7, "%.2f of the bytes crossed in way %d", share, way);
     }
+    CHECK(received_bytes() > 0, "no connection was found");
 }
 
 static void for_a_second(void) {
