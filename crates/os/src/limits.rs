@@ -119,3 +119,12 @@ pub const GATE_START_TIME: Duration = Duration::from_millis(50);
 
 /// A short slice lets the gate's thread in ahead of one that computes.
 pub const GATE_TIME_SLICE: Duration = Duration::from_micros(300);
+
+/// How many bytes of buffers are transposed between two turns at moving them to huge pages. That takes the cores 200 ms or more.
+pub const HUGE_PAGE_TURN_BYTES: usize = 1 << 30;
+
+/// A turn moves no further page after this long. One page has taken from 1 to 10 ms.
+pub const HUGE_PAGE_TURN: Duration = Duration::from_millis(5);
+
+/// How many large buffers are remembered, in order to see which come again.
+pub const RECURRING_BUFFERS: usize = 64;

@@ -1,8 +1,10 @@
 //! Operations as data.
 
+use std::sync::Mutex;
+
 use shoal_engine::{Claim, DeferredGuards, Guarding, IntercommColl, Invocation, Outcome, SendMode, Subtask};
-use shoal_os::Region;
-use shoal_plan::{Call, Flow, Rank};
+use shoal_os::{HugePages, Region};
+use shoal_plan::{Call, Collective, Flow, Rank};
 use shoal_wire::{Buffer, CommId, Signature, Tag};
 
 use super::operator::{self, Operator};
@@ -224,10 +226,25 @@ fn invocation(
     output: Option<Region>,
     operator: Option<Operator>,
 ) -> Invocation<RealFabric> {
+    if matches!(call.collective, Collective::Alltoall | Collective::VectorColl(Flow::AllToAll)) {
+        note_transposed([input.clone(), output.clone()]);
+    }
     if let (Some(input), Some(output)) = (&mut input, &output) {
         set_apart(input, output);
     }
     Invocation { call, input, output, operator: operator.map(with_code) }
+}
+
+#[inline(never)]
+fn note_transposed(buffers: [Option<Region>; 2]) {
+    static HUGE_PAGES: Mutex<HugePages> = Mutex::new(HugePages::new());
+    let buffers = buffers.iter().flatten();
+    // Another thread may be in the middle of a turn.
+    if buffers.clone().any(|buffer| buffer.len() >= HugePages::LEAST_BYTES)
+        && let Ok(mut huge_pages) = HUGE_PAGES.try_lock()
+    {
+        huge_pages.note(buffers);
+    }
 }
 
 /// Replaces an input that the call may overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.
