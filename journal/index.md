@@ -20,6 +20,7 @@
 - [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
 - [zero-copy](zero-copy.md): large blocks spliced to their sockets, with the guards as their checksums.
 - [compression](compression.md): frames shrink where the link is the limit, and nearly all of the gain is zeroes.
+- [huge-pages](huge-pages.md): the passes of a transpose over memory, and why its buffers move to huge pages only slowly.
 - [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
 - [packages](packages.md): a wheel and a Debian package hold the tree that `make install` makes.

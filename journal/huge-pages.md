@@ -1,0 +1,60 @@
+# Fewer passes, and huge pages
+
+**Problem.** Where the cores set the pace, blocking transposes in rows and columns on 4x4 had 0.7 to 0.9 of the best peer's speed. The aim was 1.1.
+All figures are measured on 16 virtual cores (Zen 5) of a machine whose other cores were overloaded, with 24 MiB a rank. Runs differ by a tenth and more.
+
+## The passes over memory
+
+| For each byte | Reads of cold memory | Writes to it | Passes in the cache |
+|---|--:|--:|--:|
+| The least, inside a node or with a card that reads by itself | 1 | 1 | 0 |
+| A row: single copy to a warm buffer, and stores round the cache | 1 | 1 | 1 |
+| A column: the checksum, the kernel's copy from spliced pages, and the same stores | 2 | 1 | 2, one of them the checksum |
+| A column under Open MPI, which has no checksum | 1, and the socket's buffer | 1, and the socket's buffer | 0 |
+| Nonblocking: the guard's pass is the sender's checksum | 2 | 1 | 2 |
+
+So rows are at the least, and columns are one read over it. That read is the checksum's, and a frame cannot leave without it.
+
+A column's 25 ms, by `perf`, for each rank: the kernel's copy 3.7, the stores 2.7, the sender's checksum 1.8, the receiver's 0.6, pinning and releasing pages 1.5, and about 8 of waiting for the slowest rank.
+Open MPI's 21 ms have 3.0 and 3.7 for the kernel's two copies, and 1.8 for the rank's own block.
+
+**Summing each slab once was not built.** A slab is summed twice only if a nonblocking call packs it: once against its guards, and once in its slot. Blocking calls and the direct route never do that.
+The second sum reads a slot that the carrier must fetch anyway. A sum in the cache is the 0.6 ms above, or 2% of a call, and every slot would need a table of its packers' sums.
+
+## Rows, in a bare C program
+
+Four groups of four processes, in ms: the least and the median of 7 calls.
+
+| | Small pages | Huge input | Both huge |
+|---|---|---|---|
+| `process_vm_readv` straight to the output | 11.2, 11.3 | 8.8, 9.6 | 8.5, 8.9 |
+| To a warm buffer, and streamed by 16 bytes: Shoal before | 10.6, 11.0 | 7.6, 8.5 | 7.2, 8.1 |
+| **The same by 64 bytes, with a prefetch** | 8.9, 10.6 | 7.4, 8.4 | 6.9, 7.6 |
+| Two copies through a ring | 18.4, 19.5 | 15.8, 17.6 | 16.1, 19.8 |
+| The limit: each process streams its own memory | 6.5, 7.0 | 5.4, 5.9 | 5.3, 6.2 |
+
+Whole lines gain about 4%, and are in the library where there is AVX-512. Taking the peers and the rank's own block in turns changed nothing that could be told from noise, and nor did pieces of 64 to 512 KiB.
+What is left is the pinning of the input's small pages.
+
+## What huge pages cost
+
+For 24 MiB, in ms.
+
+| | One process | 16 at once |
+|---|--:|--:|
+| The first touch of small pages | 20 to 22 | 27 to 61 |
+| The first touch after `MADV_HUGEPAGE` | 2 | 5 to 25, once 137 |
+| `MADV_COLLAPSE` of memory that is in use | 15 to 31 | **97 to 257** |
+| One small page touched in each huge one, and then `MADV_COLLAPSE` | | 26 to 173 |
+
+So moving an input takes as long as ten transposes, and repays that after about fifty.
+
+| Design | Verdict |
+|---|---|
+| Move a buffer when it first comes again | An earlier build, whose code was not kept, did so. It met the aim in the median of nine calls, and lost the run as a whole to one stall of 110 to 250 ms |
+| `MADV_HUGEPAGE`, and leave the moving to `khugepaged` | No stall of the caller's, but it moves 1.6 MB a second on a node, so 64 ranks wait an hour. Meanwhile each node is interrupted at its own times, and every step waits for the slowest of 512. Not run |
+| `MADV_HUGEPAGE` on an output that is untouched | It would save the first call 25 ms. But it splits the program's mapping, and `mremap` refuses a range that spans two. Not built |
+| Pay for the input with what a fresh output saves | With 16 at once the last row above saves nothing |
+| **One turn of 5 ms, or one page, for each GiB of buffers** | Chosen. A run of 20 such calls takes no turn. Ranks count the same bytes, so they stall in the same call |
+
+[huge_pages.rs](../crates/os/src/huge_pages.rs) has the rule. It needs Linux 6.1, and does nothing where huge pages are set to `never`.
