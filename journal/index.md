@@ -110,6 +110,7 @@
 - [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
+- [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
