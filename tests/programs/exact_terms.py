@@ -23,7 +23,8 @@ def exact(terms: list[float]) -> float:
 def all_lines() -> list[list[float]]:
     half, chance = 2.0**-53, random.Random(1)
     lines = [[], [-0.0], [1, half], [1, half, LEAST], [1 + 2 * half, half], [-1, -half, -LEAST], [2 - 2 * half, half]]
-    lines += [[MOST, MOST, -MOST], [MOST, 2.0**970], [MOST, 2.0**970, -LEAST], [-MOST] * 3000, [LEAST] * 3000, [2.0**-1022, -LEAST]]
+    lines += [[MOST, MOST, -MOST], [MOST, 2.0**970], [MOST, 2.0**970, -LEAST], [-MOST] * 3000]
+    lines += [[LEAST] * 3000, [2.0**-1022, -LEAST]]
     lines += [[INF, -MOST, -MOST], [INF, -INF], [1, math.nan], [-INF, 1], [2 - 2 * half] * 5000]
     # Each spread of exponents needs another number of levels, or just does not.
     for spread in 0, 1, 50, 51, 102, 103, 154, 155, 206, 207, 600:

@@ -13,11 +13,12 @@ _exact_sum.argtypes = ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p, ctypes.P
 
 
 def exact_sum(terms: Any, comm: MPI.Intracomm = MPI.COMM_WORLD) -> float:
-    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. An array with gaps is copied."""
+    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. One that is not in the order of C is copied."""
     view = memoryview(terms)
     if view.format not in ("d", "@d", "=d", "<d"):
         raise TypeError(f"exact_sum takes an array of doubles, and this one has the format {view.format!r}")
-    data, total = MPI.buffer.frombuffer(view if view.contiguous else view.tobytes(), readonly=True), ctypes.c_double()
+    data = MPI.buffer.frombuffer(view if view.c_contiguous else view.tobytes("A"), readonly=True)
+    total = ctypes.c_double()
     code = _exact_sum(data.address, data.nbytes // view.itemsize, MPI.DOUBLE.handle, total, comm.handle)
     if code != MPI.SUCCESS:
         raise MPI.Exception(code)
