@@ -31,7 +31,7 @@ fuzz_target!(|stream: Stream| {
     wire.extend(&stream.garbage);
 
     let (mut unread, mut reads) = (&wire[..], stream.reads.iter());
-    let mut socket = |room: Span| match reads.next().map_or(room.bytes, |&most| room.bytes.min(most.into())) {
+    let mut socket = |room: Span, _: Option<&mut u32>| match reads.next().map_or(room.bytes, |&most| room.bytes.min(most.into())) {
         0 if room.bytes > 0 => Err(ErrorKind::WouldBlock.into()),
         bytes => {
             let piece = unread.split_off(..bytes.min(unread.len())).expect("it is within bounds");

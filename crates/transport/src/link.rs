@@ -29,6 +29,14 @@ pub struct Span<'a> {
     pub bytes: usize,
 }
 
+impl Span<'_> {
+    /// Extends a checksum by the first `bytes`.
+    #[inline]
+    pub fn extend_sum(self, sum: &mut u32, bytes: usize) {
+        *sum = self.region.extend_checksum(*sum, self.offset, bytes);
+    }
+}
+
 /// Something that may be ready. It may outlive its stream, so each handler allows for having nothing to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Token {
@@ -153,6 +161,11 @@ pub trait Link {
     }
     /// Reads into `room`, and returns how many bytes came: zero at the stream's end.
     fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize>;
+    /// Like [`read`](Self::read), and extends a checksum by what came. A link that copies can do both in one pass.
+    #[inline]
+    fn read_and_sum(&mut self, stream: &mut Self::Stream, room: Span, sum: &mut u32) -> io::Result<usize> {
+        self.read(stream, room).inspect(|&bytes| room.extend_sum(sum, bytes))
+    }
     /// How far the stream's bytes have come. Asking may cost a system call, but no packet.
     fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt;
     /// The shortest round trip that a stream has lately had, if that is known. For a connect, it is its
@@ -234,6 +247,15 @@ pub trait Link {
     fn watch(&mut self, stream: &mut Self::Stream, tag: u64, interest: Interest) -> io::Result<()>;
     /// Appends a bounded number of the things that are ready.
     fn poll(&mut self, ready: &mut Vec<Token>);
+    /// Like [`poll`](Self::poll), for a caller that has just read the [`Clock`].
+    #[inline]
+    fn poll_at(&mut self, _now: Duration, ready: &mut Vec<Token>) {
+        self.poll(ready);
+    }
+    /// Whether each poll makes a system call.
+    fn polls_in_kernel(&self) -> bool {
+        true
+    }
     /// How soon `poll` will have something that no descriptor announces.
     fn next_due(&self) -> Option<Duration> {
         None

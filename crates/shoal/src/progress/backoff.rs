@@ -22,6 +22,8 @@ use super::limits::{
 pub struct Surroundings {
     /// Whether frames from other nodes end a sleep at once.
     pub can_be_woken: bool,
+    /// Whether a look for them makes a system call.
+    pub polls_in_kernel: bool,
     pub hop: Duration,
     /// Ranks to a core.
     pub crowding: usize,
@@ -54,6 +56,7 @@ pub struct Backoff {
     has_long_hops: bool,
     /// Whether frames would not end a sleep, so that a waiter on a core of its own takes none.
     is_unwakeable: bool,
+    has_cheap_polls: bool,
     may_own_core: bool,
     pub is_idle_spare: bool,
     home: Option<Home>,
@@ -65,6 +68,7 @@ pub struct Backoff {
 impl Backoff {
     pub fn set_surroundings(&mut self, surroundings: Surroundings) {
         self.has_long_hops = surroundings.hop >= LONG_HOP;
+        self.has_cheap_polls = !surroundings.polls_in_kernel;
         self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
     }
@@ -132,7 +136,7 @@ impl Backoff {
             }
             return self.give_way(may_sleep, Instant::now(), preemptions);
         }
-        self.spins += if sources == Sources::Node { 1 } else { NETWORK_PASS_WEIGHT };
+        self.spins += if sources == Sources::Node || self.has_cheap_polls { 1 } else { NETWORK_PASS_WEIGHT };
         hint::spin_loop();
         false
     }
@@ -191,6 +195,7 @@ mod tests {
 
     const ROOMY: Surroundings = Surroundings {
         can_be_woken: true,
+        polls_in_kernel: true,
         hop: Duration::from_millis(1),
         crowding: 1,
         locals: 2,

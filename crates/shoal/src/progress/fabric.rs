@@ -159,6 +159,11 @@ impl RealFabric {
         self.network.rdma_bytes()
     }
 
+    /// Whether a look for frames from other nodes makes a system call.
+    pub(super) fn polls_in_kernel(&self) -> bool {
+        self.network.polls_in_kernel()
+    }
+
     /// Whether frames from other nodes wake a sleeper at once.
     pub(super) fn can_wake(&self) -> bool {
         self.network.can_wake()

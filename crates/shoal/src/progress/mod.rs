@@ -156,9 +156,11 @@ impl Runtime {
         let me = state.engine.config().me;
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
+        let polls_in_kernel = state.engine.fabric().polls_in_kernel();
         let can_be_woken = state.engine.fabric().can_wake();
         state.backoff.set_surroundings(Surroundings {
             can_be_woken,
+            polls_in_kernel,
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,

@@ -3,6 +3,7 @@
 use std::io::IoSlice;
 use std::time::Duration;
 
+use shoal_os::Region;
 use zerocopy::IntoBytes;
 
 use super::PostedReceive;
@@ -207,6 +208,9 @@ impl<S> Connection<S> {
             return 0;
         }
         outbox.restamp(self.next.wrapping_add(u32::from(self.offset > 0)), received);
+        if let Some((prefix, payload)) = outbox.in_place(self.next) {
+            return self.continue_in_place(link, prefix, payload, received);
+        }
         let mut room = if self.is_proved() { TURN_BYTES } else { self.pending.len() };
         let mut offset = self.offset;
         let records = outbox.records(self.next).map(|record| &record[std::mem::take(&mut offset)..]);
@@ -221,6 +225,22 @@ impl<S> Connection<S> {
         }
         let bytes = link.write(&mut self.stream, &parts).unwrap_or(0);
         self.advance(bytes, outbox.records(self.next).map(<[u8]>::len), received);
+        bytes
+    }
+
+    /// Writes more of the next frame, whose payload is still where its sender has it.
+    fn continue_in_place(
+        &mut self,
+        link: &mut impl Link<Stream = S>,
+        prefix: &[u8],
+        payload: &Region,
+        received: u32,
+    ) -> usize {
+        let head = [&self.pending, prefix.get(self.offset..).unwrap_or_default()].concat();
+        let offset = self.offset.saturating_sub(PREFIX_BYTES);
+        let rest = Span { region: payload, offset, bytes: payload.len() - offset };
+        let bytes = link.write_frame(&mut self.stream, &head, rest).unwrap_or(0);
+        self.advance(bytes, [PREFIX_BYTES + payload.len()].into_iter(), received);
         bytes
     }
 
@@ -280,7 +300,11 @@ impl<S> Connection<S> {
             self.greeting = None;
             self.flow = Flow::after_handshake(self.written_bytes);
         }
-        let bytes = self.deframer.read(|room| link.read(&mut self.stream, room), pool, posted, deliver)?;
+        let source = |room: Span, sum: Option<&mut u32>| match sum {
+            Some(sum) => link.read_and_sum(&mut self.stream, room, sum),
+            None => link.read(&mut self.stream, room),
+        };
+        let bytes = self.deframer.read(source, pool, posted, deliver)?;
         self.has_read |= bytes > 0;
         Ok(bytes)
     }

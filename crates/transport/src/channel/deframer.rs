@@ -166,10 +166,10 @@ impl Deframer {
     }
 
     /// Reads once, or twice if that may finish a record, and returns how many bytes came. The frame with the given number
-    /// goes to the first of the `posted` receives that is for it.
+    /// goes to the first of the `posted` receives that is for it, and `source` is then given a checksum to extend.
     pub fn read(
         &mut self,
-        mut source: impl FnMut(Span) -> io::Result<usize>,
+        mut source: impl FnMut(Span, Option<&mut u32>) -> io::Result<usize>,
         pool: &mut Pool,
         (number, posted): (u32, &[PostedReceive]),
         mut deliver: impl FnMut(Record),
@@ -179,16 +179,13 @@ impl Deframer {
         loop {
             let wants_prefix = !posted.is_empty() && !window.choose_buffer(number, posted)?;
             let room = window.room(wants_prefix)?;
-            let room_bytes = room.bytes;
-            let bytes = match source(room) {
+            let (room_bytes, mut sum) = (room.bytes, window.posted_checksum);
+            let bytes = match source(room, window.posted.is_some().then_some(&mut sum)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 Ok(0) | Err(_) => return Err(End::Closed),
                 Ok(bytes) => bytes,
             };
-            if let Some(buffer) = &window.posted {
-                window.posted_checksum =
-                    buffer.extend_checksum(window.posted_checksum, window.payload_bytes(), bytes);
-            }
+            window.posted_checksum = sum;
             window.end += bytes;
             total_bytes += bytes;
             if window.posted.is_none() {
@@ -329,8 +326,11 @@ mod tests {
         records.flat_map(|(prefix, payload)| [prefix.as_bytes(), &payload].concat()).collect()
     }
 
-    fn trickle(mut stream: &[u8], piece_bytes: usize) -> impl FnMut(Span) -> io::Result<usize> {
-        move |room| {
+    fn trickle(
+        mut stream: &[u8],
+        piece_bytes: usize,
+    ) -> impl FnMut(Span, Option<&mut u32>) -> io::Result<usize> {
+        move |room, _| {
             let piece = stream.split_off(..room.bytes.min(piece_bytes).min(stream.len())).unwrap();
             room.region.write(room.offset, piece);
             Ok(piece.len())

@@ -473,7 +473,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.send_acks();
         }
         let was_loss_due = self.cx.loss_clock.is_due();
-        let is_polling = self.cx.loss_clock.advance(self.cx.clock.now()) && sources != Sources::All;
+        let now = self.cx.clock.now();
+        let is_polling = self.cx.loss_clock.advance(now) && sources != Sources::All;
         let reads_unasked = is_polling && self.cx.expects_datagram;
         if sources == Sources::All {
             self.announce_datagrams();
@@ -487,7 +488,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.turns.renew_budgets();
         let mut ready = mem::take(&mut self.ready);
-        self.cx.link.poll(&mut ready);
+        self.cx.link.poll_at(now, &mut ready);
         if !(self.are_datagrams_announced || reads_unasked && ready.is_empty()) {
             self.datagrams_due = DATAGRAM_BATCH;
         }

@@ -82,7 +82,7 @@ impl Store {
 struct Kept {
     /// Only the prefix, while the payload is in place.
     record: Vec<u8>,
-    /// The sender's own memory. Such a frame has been written whole to the latest connection.
+    /// The sender's own memory. Such a frame has been written whole to the latest connection, or is the next that it writes.
     in_place: Option<Box<(Transfer, Region)>>,
     /// When the frame was sent, by the process's running time.
     sent_at: Duration,
@@ -240,6 +240,13 @@ impl Outbox {
     /// The records from `number` on, of which none may be in place.
     pub fn records(&self, number: u32) -> impl Iterator<Item = &[u8]> {
         self.frames.range(number.wrapping_sub(self.first) as usize..).map(|kept| &kept.record[..])
+    }
+
+    /// The prefix and the payload of the frame with this number, if that is in place.
+    #[inline]
+    pub fn in_place(&self, number: u32) -> Option<(&[u8], &Region)> {
+        let kept = self.frames.get(number.wrapping_sub(self.first) as usize)?;
+        Some((&kept.record, &kept.in_place.as_ref()?.1))
     }
 
     /// Brings the acknowledgement in a record up to date, if there is such a record. None of it may be in a stream.

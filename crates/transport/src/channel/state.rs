@@ -208,7 +208,9 @@ impl<S> Channel<S> {
         };
         // The copy comes second, so that it delays nothing.
         let is_written = open.is_proved() && open.write_directly(&mut cx.link, &prefix, payload);
-        let source = source.filter(|(_, At(region, _))| is_written && !region.is_scattered());
+        // RDMA's pool is often full, and takes the rest within microseconds.
+        let may_stay = is_written || open.is_proved() && open.path == Path::Direct && cx.link.has_rdma();
+        let source = source.filter(|(_, At(region, _))| may_stay && !region.is_scattered());
         if let Some((transfer, At(region, offset))) = source {
             let source = Span { region, offset, ..payload };
             self.outbox.push_in_place(&prefix, (transfer, source), cx.running, &mut cx.store);

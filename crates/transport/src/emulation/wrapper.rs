@@ -524,6 +524,14 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    #[inline]
+    fn read_and_sum(&mut self, stream: &mut Self::Stream, room: Span, sum: &mut u32) -> io::Result<usize> {
+        match stream {
+            Stream::Plain(stream) => self.inner.read_and_sum(stream, room, sum),
+            Stream::Flow(_) => self.read(stream, room).inspect(|&bytes| room.extend_sum(sum, bytes)),
+        }
+    }
+
     fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt {
         match stream {
             Stream::Plain(stream) => self.inner.receipt(stream),
@@ -669,6 +677,15 @@ impl<L: Link> Link for Emulated<L> {
         if self.port.is_some() {
             self.poll_flows(ready, start);
         }
+    }
+
+    #[inline]
+    fn poll_at(&mut self, now: Duration, ready: &mut Vec<Token>) {
+        if self.port.is_some() { self.poll(ready) } else { self.inner.poll_at(now, ready) }
+    }
+
+    fn polls_in_kernel(&self) -> bool {
+        self.inner.polls_in_kernel()
     }
 
     fn next_due(&self) -> Option<Duration> {

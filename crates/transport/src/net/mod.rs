@@ -31,6 +31,8 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn needs_driving(&self) -> bool;
     /// Whether its data goes by libfabric.
     fn has_rdma(&self) -> bool;
+    /// Whether each `gather` makes a system call.
+    fn polls_in_kernel(&self) -> bool;
     /// How many bytes it has sent by libfabric.
     fn rdma_bytes(&self) -> u64;
     /// Whether [`any_work`](Self::any_work) announces frames at once. If not, a sleeper finds them late.

@@ -224,6 +224,10 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
         self.channels.link().rdma_bytes()
     }
 
+    fn polls_in_kernel(&self) -> bool {
+        self.channels.link().polls_in_kernel()
+    }
+
     fn can_wake(&self) -> bool {
         self.channels.link().can_wake()
     }

@@ -223,7 +223,7 @@ impl Device {
     /// Whether it is this core's kernel that reads what is sent.
     #[inline]
     pub(super) fn is_in_kernel(&self) -> bool {
-        self.rules.has_sockets
+        self.rules.is_in_kernel
     }
 
     pub(super) fn has_injected(&self) -> bool {

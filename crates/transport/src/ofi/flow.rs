@@ -71,6 +71,8 @@ pub struct Flow {
     pub reads_tcp: bool,
     /// What its owner watches it for.
     pub watch: Option<(u64, Interest)>,
+    /// Whether its key is among those that a poll looks at.
+    pub is_listed: bool,
     /// The part of a note that has come.
     note: Vec<u8>,
     receipts: Receipts,
@@ -104,6 +106,7 @@ impl Flow {
             outlet,
             reads_tcp: false,
             watch: None,
+            is_listed: false,
             note: Vec::new(),
             receipts: Receipts::default(),
             asked_at: None,
@@ -404,9 +407,9 @@ impl Flow {
         }
     }
 
-    /// Like [`Link::read`]. Only this copy writes to the caller's memory, so no transfer can outlast the call.
+    /// Like [`Link::read`], or with a `sum` like [`Link::read_and_sum`]. Only this copy writes to the caller's memory, so no transfer can outlast the call.
     #[inline]
-    pub fn read(&mut self, cx: &mut Context, room: Span) -> io::Result<usize> {
+    pub fn read(&mut self, cx: &mut Context, room: Span, mut sum: Option<&mut u32>) -> io::Result<usize> {
         let mut filled = 0;
         while filled < room.bytes
             && self.has_bytes()
@@ -414,7 +417,11 @@ impl Flow {
         {
             let Span { region, offset, bytes } = device.contents(&first.message);
             let taken = (bytes - first.read_bytes).min(room.bytes - filled);
-            region.copy_to(offset + first.read_bytes, room.region, room.offset + filled, taken);
+            let (from, to) = (offset + first.read_bytes, room.offset + filled);
+            match &mut sum {
+                Some(sum) => **sum = region.copy_and_checksum(**sum, from, (room.region, to), taken, false),
+                None => region.copy_to(from, room.region, to, taken),
+            }
             (first.read_bytes, filled) = (first.read_bytes + taken, filled + taken);
             if first.read_bytes == bytes {
                 device.give_back(self.arrived.pop_front().expect("it has just been read").message);

@@ -108,13 +108,25 @@ impl Context {
     }
 }
 
+/// The keys of the flows that may be [active](Flow::is_active), each once. Some may have been closed.
+#[derive(Default)]
+struct Active(Vec<u64>);
+
+impl Active {
+    #[inline]
+    fn add(&mut self, key: u64, flow: &mut Flow) {
+        if !std::mem::replace(&mut flow.is_listed, true) {
+            self.0.push(key);
+        }
+    }
+}
+
 pub(crate) struct Ofi {
     cx: Context,
     directory: Arc<Directory>,
     poller: Poller,
     flows: FxHashMap<u64, Box<Flow>>,
-    /// The keys of the flows that may be [active](Flow::is_active).
-    active: FxHashSet<u64>,
+    active: Active,
     events: Vec<Event>,
     /// What the poller watches the provider's descriptor for. That slows every message, so it does so only while somebody sleeps.
     watched: Cell<Events>,
@@ -157,7 +169,7 @@ impl Ofi {
             directory,
             poller,
             flows: FxHashMap::default(),
-            active: FxHashSet::default(),
+            active: Active::default(),
             events: Vec::new(),
             watched: Cell::new(Events::NONE),
             has_urgent_flows: false,
@@ -199,10 +211,10 @@ impl Ofi {
     /// Acts on a flow in a way that may make it active.
     #[inline]
     fn update<T>(&mut self, key: u64, act: impl FnOnce(&mut Flow, &mut Context) -> T) -> T {
-        let (flow, cx) = self.flow(key);
-        let outcome = act(flow, cx);
+        let flow = self.flows.get_mut(&key).expect("a flow lasts until its stream is closed");
+        let outcome = act(flow, &mut self.cx);
         if flow.is_active() {
-            self.active.insert(key);
+            self.active.add(key, flow);
         }
         outcome
     }
@@ -233,7 +245,7 @@ impl Ofi {
                     flow.note_sent(bytes, has_failed);
                     self.cx.sends[flow.lane as usize] -= 1;
                     if has_failed {
-                        self.active.insert(key);
+                        self.active.add(key, flow);
                     }
                 }
                 Event::Received(message) => {
@@ -248,11 +260,11 @@ impl Ofi {
                         Some(flow) if flow.has_had(&header) => {
                             device.give_back(message);
                             flow.end();
-                            self.active.insert(header.key);
+                            self.active.add(header.key, flow);
                         }
                         Some(flow) => {
                             flow.take_message(header, message);
-                            self.active.insert(header.key);
+                            self.active.add(header.key, flow);
                         }
                         // It is a stranger's, or its stream has been closed.
                         None => device.give_back(message),
@@ -278,10 +290,16 @@ impl Ofi {
         }
     }
 
+    #[inline]
     fn watch_device(&self, events: Events) {
-        if events != self.watched.get()
-            && let Some(fd) = self.cx.device.as_ref().and_then(Device::wait_fd)
-        {
+        if events != self.watched.get() {
+            self.change_watch(events);
+        }
+    }
+
+    #[cold]
+    fn change_watch(&self, events: Events) {
+        if let Some(fd) = self.cx.device.as_ref().and_then(Device::wait_fd) {
             let mut watched = self.watched.get();
             // After an error, the next call tries again.
             let _ = self.poller.change(fd, Token::Datagram, &mut watched, events);
@@ -303,8 +321,10 @@ impl Ofi {
             self.cx.is_jammed = false;
             return;
         }
-        self.flows.values_mut().for_each(|flow| flow.leave_device(&mut self.cx));
-        self.active.extend(self.flows.keys());
+        for (&key, flow) in &mut self.flows {
+            flow.leave_device(&mut self.cx);
+            self.active.add(key, flow);
+        }
         if self.cx.drained_at < self.heard_at.max(*self.draining_since.get_or_insert(now)) + QUIET_TIME {
             return;
         }
@@ -404,9 +424,20 @@ impl Link for Ofi {
             Stream::Unknown(socket) => self.cx.tcp.read(socket, room),
             Stream::Flow(key) => match self.flow(*key) {
                 (flow, cx) if flow.reads_tcp && !flow.needs_polling() => cx.tcp.read(&mut flow.socket, room),
-                (flow, cx) => flow.read(cx, room),
+                (flow, cx) => flow.read(cx, room, None),
             },
         }
+    }
+
+    #[inline]
+    fn read_and_sum(&mut self, stream: &mut Stream, room: Span, sum: &mut u32) -> io::Result<usize> {
+        if let Stream::Flow(key) = stream
+            && let (flow, cx) = self.flow(*key)
+            && !flow.reads_tcp
+        {
+            return flow.read(cx, room, Some(sum));
+        }
+        self.read(stream, room).inspect(|&bytes| room.extend_sum(sum, bytes))
     }
 
     fn receipt(&mut self, stream: &mut Stream) -> Receipt {
@@ -457,6 +488,10 @@ impl Link for Ofi {
         }
     }
 
+    fn polls_in_kernel(&self) -> bool {
+        self.cx.device.as_ref().is_none_or(Device::is_in_kernel)
+    }
+
     fn can_wake(&self) -> bool {
         self.cx.device.as_ref().is_none_or(|device| device.wait_fd().is_some())
     }
@@ -482,7 +517,6 @@ impl Link for Ofi {
         match stream {
             Stream::Unknown(socket) => self.cx.tcp.close(socket, ending),
             Stream::Flow(key) => {
-                self.active.remove(&key);
                 self.flows.remove(&key).expect("it is closed once").close(&mut self.cx, ending);
             }
         }
@@ -508,9 +542,12 @@ impl Link for Ofi {
         }
     }
 
-    #[inline]
     fn poll(&mut self, ready: &mut Vec<Token>) {
-        let now = monotonic_time();
+        self.poll_at(monotonic_time(), ready);
+    }
+
+    #[inline]
+    fn poll_at(&mut self, now: Duration, ready: &mut Vec<Token>) {
         // Messages come first, so that the answer to a query counts them.
         self.poll_device(now);
         if self.cx.tcp_flows > 0 || now >= self.sockets_polled_at.get() + SOCKET_INTERVAL {
@@ -526,11 +563,12 @@ impl Link for Ofi {
             self.renew_device(now);
         }
         self.has_urgent_flows = false;
-        self.active.retain(|key| {
-            let flow = &self.flows[key];
+        self.active.0.retain(|key| {
+            let Some(flow) = self.flows.get_mut(key) else { return false };
             ready.extend(flow.token(self.cx.device.as_ref(), self.cx.drained_at));
             self.has_urgent_flows |= flow.watch.is_some_and(|(_, interest)| interest.is_urgent);
-            flow.is_active()
+            flow.is_listed = flow.is_active();
+            flow.is_listed
         });
         if self.has_urgent_flows
             && let Some(device) = &self.cx.device
@@ -544,7 +582,7 @@ impl Link for Ofi {
     /// A thread asks this before it sleeps, so this is where the provider is told to wake it.
     fn next_due(&self) -> Option<Duration> {
         let (device, now) = (self.cx.device.as_ref(), monotonic_time());
-        let flows = || self.active.iter().map(|key| &self.flows[key]);
+        let flows = || self.active.0.iter().filter_map(|key| self.flows.get(key));
         self.sockets_polled_at.set(Duration::ZERO);
         let is_ready =
             |flow: &Flow| flow.has_bytes() || !flow.needs_polling() && flow.token(device, now).is_some();

@@ -21,6 +21,8 @@ pub(super) struct Rules {
     pub is_one_network: bool,
     /// Whether it opens a socket for each peer.
     pub has_sockets: bool,
+    /// Whether its messages go through the kernel, on the caller's core.
+    pub is_in_kernel: bool,
     /// Whether short messages are injected, which spares them a completion. Not where that would hide that the provider still
     /// has to be polled for them.
     pub injects: bool,
@@ -44,6 +46,7 @@ const UNKNOWN: Rules = Rules {
     wakes: false,
     is_one_network: false,
     has_sockets: false,
+    is_in_kernel: false,
     injects: false,
     injected_pieces: 1,
     has_one_queue: false,
@@ -55,7 +58,7 @@ const UNKNOWN: Rules = Rules {
 const UNCONNECTED: Rules =
     Rules { locked_bytes: 8 << 20, peers: 1 << 20, is_one_network: true, injects: true, ..UNKNOWN };
 
-const ON_SOCKETS: Rules = Rules { wakes: true, has_sockets: true, ..UNKNOWN };
+const ON_SOCKETS: Rules = Rules { wakes: true, has_sockets: true, is_in_kernel: true, ..UNKNOWN };
 
 const PROVIDERS: [Rules; 11] = [
     Rules {
@@ -91,7 +94,7 @@ const PROVIDERS: [Rules; 11] = [
     Rules { core: "tcp", ..ON_SOCKETS },
     Rules { core: "net", ..ON_SOCKETS },
     Rules { core: "sockets", ..ON_SOCKETS },
-    Rules { core: "udp", wakes: true, has_one_queue: true, ..UNKNOWN },
+    Rules { core: "udp", wakes: true, is_in_kernel: true, has_one_queue: true, ..UNKNOWN },
     // It stands in for a fast network between the emulated nodes of one machine, and has room for 256 addresses.
     Rules { core: "shm", peers: 128, injects: true, injected_pieces: 2, ..UNKNOWN },
 ];
