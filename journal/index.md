@@ -21,6 +21,8 @@
 - [quiet-ranks](quiet-ranks.md): the library's threads and timers keep off a stepping rank's core.
 - [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
 - [zero-copy](zero-copy.md): large blocks spliced to their sockets, with the guards as their checksums.
+- [compression](compression.md): frames shrink where the link is the limit, and nearly all of the gain is zeroes.
+- [huge-pages](huge-pages.md): the passes of a transpose over memory, and why its buffers move to huge pages only slowly.
 - [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
 - [packages](packages.md): a wheel and a Debian package hold the tree that `make install` makes.
@@ -111,6 +113,7 @@
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
+- [batches](batches.md): the short frames for one peer leave together.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

@@ -1,8 +1,10 @@
 //! Operations as data.
 
+use std::sync::Mutex;
+
 use shoal_engine::{Claim, DeferredGuards, Guarding, IntercommColl, Invocation, Outcome, SendMode, Subtask};
-use shoal_os::Region;
-use shoal_plan::{Call, Flow, Rank};
+use shoal_os::{HugePages, Region};
+use shoal_plan::{Call, Collective, Flow, Rank};
 use shoal_wire::{Buffer, CommId, Signature, Tag};
 
 use super::operator::{self, Operator};
@@ -90,6 +92,9 @@ pub trait Act: Into<Action> {
     /// What the recorder says of it, if it is the next thing to start.
     fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind;
 
+    /// Whether it is a send or a receive. Frames may be held while only such are started.
+    fn is_message(&self) -> bool;
+
     /// Hands it to the engine.
     fn start(self, engine: &mut RealEngine, comm: CommId, guarding: Guarding) -> Request;
 
@@ -113,6 +118,12 @@ pub trait Act: Into<Action> {
 }
 
 impl Act for Action {
+    #[inline(always)]
+    fn is_message(&self) -> bool {
+        // At the rim of a grid, some of a halo's messages are for nobody.
+        matches!(self, Self::Send { .. } | Self::Receive { .. } | Self::Nothing)
+    }
+
     #[inline(always)]
     fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind {
         let number = || engine.collectives_called(comm) + 1;
@@ -224,10 +235,25 @@ fn invocation(
     output: Option<Region>,
     operator: Option<Operator>,
 ) -> Invocation<RealFabric> {
+    if matches!(call.collective, Collective::Alltoall | Collective::VectorColl(Flow::AllToAll)) {
+        note_transposed([input.clone(), output.clone()]);
+    }
     if let (Some(input), Some(output)) = (&mut input, &output) {
         set_apart(input, output);
     }
     Invocation { call, input, output, operator: operator.map(with_code) }
+}
+
+#[inline(never)]
+fn note_transposed(buffers: [Option<Region>; 2]) {
+    static HUGE_PAGES: Mutex<HugePages> = Mutex::new(HugePages::new());
+    let buffers = buffers.iter().flatten();
+    // Another thread may be in the middle of a turn.
+    if buffers.clone().any(|buffer| buffer.len() >= HugePages::LEAST_BYTES)
+        && let Ok(mut huge_pages) = HUGE_PAGES.try_lock()
+    {
+        huge_pages.note(buffers);
+    }
 }
 
 /// Replaces an input that the call may overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.

@@ -42,14 +42,14 @@ use memory::{Owner, RUBBISH};
 pub use network::Packets;
 use network::Route;
 use rings::Frame;
-use shoal_os::Region;
+use shoal_os::{Compressor, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, MESSAGE_BYTES};
 use shoal_transport::channel::{self, Arrival};
 use shoal_transport::link::Span;
 use shoal_wire::{
-    At, BrokenLink, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process, SharedMemory,
-    Sources, Staging, StagingClaim, Transfer, Transport,
+    At, BrokenLink, Compressed, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Process,
+    SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
 };
 pub use world::{Damage, OUTAGE_DEADLINE};
 use world::{Happening, SharedSegment};
@@ -84,6 +84,8 @@ pub struct Port {
     gathered: VecDeque<Event<Memory>>,
     /// Whether the rest of those are left for the next pass.
     is_cut_short: bool,
+    /// Whether a nonblocking send is being started, whose frames may be held.
+    pub(crate) may_hold: bool,
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
     /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
@@ -96,6 +98,9 @@ pub struct Port {
     pub fenced_copies: usize,
     /// How many fences that took.
     pub store_fences: usize,
+    /// By how much compression has shortened this process's frames.
+    pub saved_bytes: usize,
+    compressor: Compressor,
 }
 
 impl Port {
@@ -105,6 +110,7 @@ impl Port {
             me,
             habits,
             is_cut_short: false,
+            may_hold: false,
             channels: channels::open(me, &world),
             world,
             gathered: VecDeque::new(),
@@ -114,6 +120,8 @@ impl Port {
             unfenced_copies: 0,
             fenced_copies: 0,
             store_fences: 0,
+            saved_bytes: 0,
+            compressor: Compressor::default(),
         }
     }
 
@@ -125,6 +133,11 @@ impl Port {
     /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
     pub(crate) fn holds_payload_in(&self, memory: &Memory) -> bool {
         self.unreleased.values().any(|(held, ..)| held.is(memory))
+    }
+
+    /// Sends the frames that are held, as any call does that starts no send or receive.
+    pub(crate) fn send_held(&mut self) {
+        self.channels.send_held();
     }
 
     /// Whether there is work that no socket or alarm will announce.
@@ -191,7 +204,10 @@ impl Port {
     fn let_go_of_source(&mut self, transfer: Transfer) -> bool {
         let Some((memory, offset, header)) = self.unreleased.remove(&transfer.id) else { return false };
         let checksum = shoal_wire::checksum(&memory.read(offset, header.length()));
-        assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
+        assert!(
+            checksum == header.payload_checksum || header.is_guarded(),
+            "a payload has changed before its release"
+        );
         true
     }
 
@@ -277,6 +293,13 @@ impl Port {
     }
 }
 
+/// A range in real memory, for the production code that takes no other.
+fn real_copy(At(memory, offset): At<Memory>, bytes: usize) -> Region {
+    let region = Region::zeroed(bytes);
+    region.write(0, &memory.read(offset, bytes));
+    region
+}
+
 impl shoal_wire::Memory for Port {
     type Region = Memory;
     type Operator = Operator;
@@ -330,6 +353,34 @@ impl shoal_wire::Memory for Port {
 
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
         shoal_wire::checksum(&from.0.read(from.1, bytes))
+    }
+
+    fn compress(
+        &mut self,
+        from: At<Memory>,
+        bytes: usize,
+        to: &Memory,
+        most_bytes: usize,
+    ) -> Option<Compressed> {
+        let room = self.habits.compresses.then(|| Region::zeroed(most_bytes))?;
+        let (code_bytes, checksum) =
+            self.compressor.compress((&real_copy(from, bytes), 0, bytes), &room, most_bytes)?;
+        self.work(2 * bytes);
+        self.saved_bytes += bytes - code_bytes;
+        to.write(0, &room.to_vec(0, code_bytes));
+        Some(Compressed { bytes: code_bytes, checksum })
+    }
+
+    fn expanded_bytes(&mut self, from: At<Memory>, bytes: usize) -> Option<usize> {
+        Compressor::expanded_bytes((&real_copy(from, bytes), 0, bytes))
+    }
+
+    fn expand(&mut self, from: At<Memory>, bytes: usize, to: &Memory, expanded_bytes: usize) -> Option<u32> {
+        let room = Region::zeroed(expanded_bytes);
+        let checksum = self.compressor.expand((&real_copy(from, bytes), 0, bytes), &room, expanded_bytes);
+        self.work(expanded_bytes);
+        to.write(0, &room.to_vec(0, expanded_bytes));
+        checksum
     }
 
     fn is_scattered(&self, memory: &Memory) -> bool {
@@ -485,11 +536,9 @@ impl Transport<Memory> for Port {
 
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         if let Some(region) = &self.stage(to, lane, header, payload) {
-            self.channels.send(
-                channel::Route { peer: to, lane },
-                header,
-                Span { region, offset: 0, bytes: region.len() },
-            );
+            let send = if self.may_hold { Channels::send_soon } else { Channels::send };
+            let route = channel::Route { peer: to, lane };
+            send(&mut self.channels, route, header, Span { region, offset: 0, bytes: region.len() });
         }
     }
 
