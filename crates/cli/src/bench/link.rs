@@ -58,8 +58,9 @@ fn row(job: &Job, bytes: usize, pairs: usize, rounds: usize) -> Result<Row> {
         world.barrier()?;
         let before = job.rdma_bytes();
         let time_us = peer.map_or(Ok(0.0), |peer| round_trips(&world, peer, bytes, trips, round))?;
-        let sent_bytes = job.rdma_bytes() - before;
         let slowest_us = world.allreduce_one(time_us, Operation::Max)?;
+        // Only now is the last message sure to have left.
+        let sent_bytes = job.rdma_bytes() - before;
         // The first round makes the connections.
         if round > 0 {
             times_us.push(slowest_us / (2 * trips) as f64);
