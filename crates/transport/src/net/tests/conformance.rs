@@ -190,6 +190,35 @@ fn survivors_go_on_after_many_peers_have_died_in_the_middle_of_frames<L: RealLin
     });
 }
 
+#[test]
+fn a_frame_that_the_pool_has_no_room_for_stays_with_its_sender_until_it_is_released() {
+    let mut members = job_on(2, None, private_copy, |tcp| ofi(tcp, BY_RENDEZVOUS));
+    members[0].send(1, Lane::Bulk, 8);
+    deliver_all(&mut members);
+    let source = Region::zeroed(MESSAGE_BYTES);
+    let send_in_place = |sender: &mut Member<Ofi>, number| {
+        let (transfer, bytes) =
+            (Transfer { peer: 1, lane: Lane::Bulk, id: [0, number] }, pattern(number, MESSAGE_BYTES));
+        source.write(0, &bytes);
+        *sender.sent.entry(transfer.into()).or_default() += 1;
+        let header = Header::bare_for(&bytes, 0, number);
+        assert!(sender.network.send_in_place(transfer, &header, At(&source, 0), At(&source, 0)));
+        transfer
+    };
+    let (transfer, mut is_sent) = (send_in_place(&mut members[0], 1), false);
+    let (sender, receiver) = members.split_at_mut(1);
+    run_until(receiver, |_| {
+        sender[0].network.gather(Sources::All);
+        is_sent |= matches!(sender[0].network.next_event(), Some(Event::Sent(it)) if it == transfer);
+        is_sent
+    });
+
+    let transfer = send_in_place(&mut members[0], 2);
+    members[0].network.release(transfer);
+    source.write(0, &vec![POISON; MESSAGE_BYTES]);
+    deliver_all(&mut members);
+}
+
 /// Endpoints that are not the job's send more messages than a member has buffers.
 #[test]
 fn a_strangers_messages_by_libfabric_change_nothing() {
