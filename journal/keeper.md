@@ -70,11 +70,11 @@ The legs and commits are `bench/checkpoints.c 48 1.5 1 4`, and the bare steps `b
 **The aim of 2% is missed,** though the ranges of the legs and steps overlap. The commit's are far apart. Neither cost is traced:
 the candidates are the proof's digests, the keepers' heartbeats on the ranks' cores, and shared pages that are not huge.
 
-## Open: a host's own variables
+## A host's own variables
 
-A spare gets every variable of the lost rank but those on a list of names. A site's own variable that describes the host, as in `NODE=$i shoal run --machine $i`, therefore follows the rank.
+A spare gets every variable of the lost rank but those on a list of names. A site's own variable that describes the host, as in `NODE=$i shoal run --machine $i`, therefore followed the rank.
 A trial of 40 seeds of faults labels its hosts so. In two of them its judge took the lost host for one that had finished, and so faulted that launcher's status of 1 (from the logs; no result was wrong).
-`TILE=$i` in the same place chooses a role, and must follow the rank. Nothing tells the two apart, and the rule errs towards the right answer. A setting that names a site's own variables would serve both.
+`TILE=$i` in the same place chooses a role, and must follow the rank. Nothing tells the two apart, and the rule errs towards the right answer. So `NODE`, `HOST` and their like, whose names say that they describe a host, are now on the list, and `SHOAL_HOST_VARIABLES` names a site's others.
 
 ## Wrong guesses
 

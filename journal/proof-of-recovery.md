@@ -59,7 +59,8 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 - State that never reaches a protected array, such as a mean that only goes to the output. None of the four ways sees that unless it is sent.
 - State that acts only later than the fault came, on an array that changes in every step anyway, such as a forcing that is read once a day. `--rehearse` covers two whole intervals.
 - State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
-- State that only the lost node's ranks had, if it had reached no other rank, and acts on an array that changes on the others too. Their records went with their keepers.
+- State that only the lost node's ranks had, and that changed once, before the checkpoint. Their records went with their keepers.
+  If it changes all the time it is found: the first such recovery of a job is rehearsed, unless an earlier check had every rank's record. That costs one start in a job's life.
 - Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.

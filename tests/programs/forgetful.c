@@ -1,5 +1,5 @@
 /* usage: forgetful HABIT...    A wave on a ring, of 30 steps with a commit after every fifth. Some habits are mistakes.
- * In its n-th start, rank 1 crashes at the n-th step that CRASHES lists. With LOST set, it takes its keeper along. */
+ * In its n-th start, rank 1 crashes at the n-th step that CRASHES lists. From start number LOST on, it takes its keeper along. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
@@ -17,7 +17,7 @@
 enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
 
 static char **habits;
-static int rank, size, crash_at = -1, restarts;
+static int rank, size, crash_at = -1, restarts, loses_keeper;
 static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
 static double push, soil, total, seconds, timers[20];
 typedef struct {
@@ -51,6 +51,7 @@ static void plan_crash(void) {
     int file = open("starts", O_CREAT | O_WRONLY | O_APPEND, 0600);
     if (write(file, "x", 1) != 1 || fstat(file, &starts) || close(file))
         abort();
+    loses_keeper = getenv("LOST") && starts.st_size >= atoi(getenv("LOST"));
     char *rest = getenv("CRASHES");
     for (int start = 0; rest && start < starts.st_size; start++)
         crash_at = *rest ? strtol(rest + (*rest == ','), &rest, 10) : -1;
@@ -173,6 +174,8 @@ static void advance(FILE *forcing) {
         soil += days, days = 0;
     if (has("forgets_on_rank_1") && rank == 1)
         soil += ++days;
+    if (has("forgets_only_on_rank_1"))
+        soil += rank == 1 ? ++days : 1;
     static double drift = 1;
     if (has("forgets_drift"))
         total += drift += 1e-14;
@@ -236,7 +239,7 @@ static int model(void *context) {
         if (rank == 1 && step == crash_at) {
             /* The others get as far as they can. */
             usleep(200000);
-            kill(getenv("LOST") ? getppid() : getpid(), SIGKILL), pause();
+            kill(loses_keeper ? getppid() : getpid(), SIGKILL), pause();
         }
     }
     if (mapped)

@@ -373,8 +373,9 @@ static void seasonal_array(void) {
 /* Once rank 1's spare has restored the late array, ranks 0 and 2 are lost. They are partners. */
 static void late_array_of_a_spare(void) {
     static long sum;
-    if (step == 4 && access("lost", F_OK)) {
+    if (step == 4)
         MPIX_Checkpoint_protect("sum", &sum, 1, MPI_LONG);
+    if (step == 4 && access("lost", F_OK)) {
         MPI_Barrier(WORLD);
         run_on_rank_0("> lost");
         signal_ranks(1 << 0 | 1 << 2, SIGKILL);

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
+use shoal::init::settings::Settings;
 use shoal::{Communicator, Rank};
 
 use crate::input::Recording;
@@ -18,15 +20,20 @@ pub type Variables = BTreeMap<OsString, OsString>;
 /// The variables that describe a launcher or a host, or lead to the code that a spare was admitted with. It keeps its own.
 /// A name that ends in `*` stands for all that begin so.
 const LOCAL: &str = "PMI_* PMIX_* OMPI_* PRTE_* OPAL_* HYDRA_* MPI_LOCAL* MPIR_CVAR_CH3_* SLURM* SRUN_* FLUX_* PBS_* LSB_* SHOAL_* \
-    SSH_* XDG_* DBUS_* DISPLAY KRB5CCNAME HOSTNAME TMPDIR PWD OLDPWD \
+    SSH_* XDG_* DBUS_* DISPLAY KRB5CCNAME TMPDIR PWD OLDPWD \
+    HOST HOSTNAME HOST_NAME NODE NODENAME NODE_NAME \
     CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES HIP_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK OMP_PLACES GOMP_CPU_AFFINITY \
     PATH LD_LIBRARY_PATH LD_PRELOAD PYTHONPATH PYTHONHOME";
 
 /// The variables in which launchers give a process its rank. A model finds its own there, whichever process its keeper is.
 const RANKS: [&str; 3] = ["OMPI_COMM_WORLD_RANK", "PMIX_RANK", "SLURM_PROCID"];
 
+/// Those of `SHOAL_HOST_VARIABLES`.
+static SITES_OWN: LazyLock<Vec<String>> =
+    LazyLock::new(|| Settings::from_env().map(|it| it.host_variables).unwrap_or_default());
+
 fn is_local(name: &OsString) -> bool {
-    LOCAL.split(' ').any(|local| match local.strip_suffix('*') {
+    LOCAL.split(' ').chain(SITES_OWN.iter().map(String::as_str)).any(|local| match local.strip_suffix('*') {
         Some(start) => name.as_encoded_bytes().starts_with(start.as_bytes()),
         None => name == local,
     })
@@ -70,8 +77,8 @@ impl Births {
 
     fn take_over(&self, rank: Rank, mut own: Variables) -> Variables {
         own.retain(|name, _| is_local(name));
-        own.extend(self.first.clone());
-        for (name, value) in self.differences.get(&rank).into_iter().flatten() {
+        own.extend(self.first.clone().into_iter().filter(|it| !is_local(&it.0)));
+        for (name, value) in self.differences.get(&rank).into_iter().flatten().filter(|it| !is_local(it.0)) {
             match value {
                 Some(value) => own.insert(name.clone(), value.clone()),
                 None => own.remove(name),
@@ -100,7 +107,7 @@ mod tests {
     #[test]
     fn a_spare_gets_the_lost_ranks_variables_and_keeps_those_of_its_host() {
         let first = variables(&[("ROLE", "ocean"), ("LEADS", "1"), ("STEPS", "9")]);
-        let lost = variables(&[("ROLE", "ice"), ("STEPS", "9"), ("TILE", "3")]);
+        let lost = variables(&[("ROLE", "ice"), ("STEPS", "9"), ("TILE", "3"), ("NODE", "3")]);
         let differences = [(3, difference(&first, &lost))].into();
         let births = Births { first, differences, input: Recording::default() };
         let spare =

@@ -21,7 +21,7 @@ static int model(void *context) {
     MPIX_Checkpoint_protect("level", level, 1, MPI_LONG);
     while (step < 20) {
         MPI_Barrier(MPI_COMM_WORLD);
-        inflow += makes("always") || (makes("once") && step == 2) || (makes("on_rank_1") && rank == 1);
+        inflow += makes("always") || (makes("once") && step == 2);
         /* Freed memory that has a new owner holds addresses and the like, which differ in each process. */
         if (makes("moves"))
             second_place = *level, level = &second_place, first_place = getpid();

@@ -219,6 +219,14 @@ fn a_spare_has_the_environment_of_the_rank_that_it_replaces() {
 }
 
 #[test]
+fn a_spare_keeps_the_variables_of_its_host() {
+    let wrapper = "sh -c '[ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'";
+    let line = format!("HARM=keeper shoal run --layout 3x1 --spares 1 -- {wrapper}");
+    // Rank 1 adds 100 in the 25 steps before its loss, and the spare adds 1.
+    assert_prints(&format!("SHOAL_HOST_VARIABLES=SITE,SHA* {line}"), &["going on from", "sum 2595"]);
+}
+
+#[test]
 fn each_start_gets_what_the_set_up_has_read_from_standard_input() {
     for harm in ["kill", "keeper"] {
         let settings = format!("HARM={harm} VICTIM=0 READS=setup");

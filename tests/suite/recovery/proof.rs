@@ -90,7 +90,6 @@ fn a_right_model_is_proved_with_no_further_start() {
     ] {
         c().assert_proved_at_once("CRASHES=17", habits);
     }
-    c().assert_proved_at_once("CRASHES=17 LOST=1", "plain");
     fortran().assert_proved_at_once("CRASHES=17", "plain");
     python().assert_proved_at_once("CRASHES=17", "plain");
 }
@@ -137,6 +136,15 @@ fn an_array_that_stood_still_in_the_record_is_rehearsed_once() {
 }
 
 #[test]
+fn what_only_the_lost_node_forgot_is_found_by_one_rehearsal_in_a_job() {
+    c().assert_refused("CRASHES=17 LOST=1", "forgets_only_on_rank_1", "soil");
+    let run = c().assert_right("CRASHES=7,0,22 LOST=1", "plain");
+    assert_eq!([RESTART, "going on from"].map(|text| run.stderr.matches(text).count()), [1, 2], "{run}");
+    assert!(!run.stderr.contains("warning: the"), "{run}");
+    c().assert_proved_at_once("CRASHES=7,17 LOST=2", "plain");
+}
+
+#[test]
 fn a_checkpoint_of_the_level_before_is_refused_though_every_second_step_matches() {
     for crash in ["CRASHES=15", "CRASHES=17", "CRASHES=19"] {
         c().assert_refused(crash, "leaps", "height");
@@ -158,7 +166,8 @@ fn a_counter_that_is_wrong_itself_is_refused() {
 
 #[test]
 fn a_set_up_that_fills_halos_is_no_step() {
-    c().assert_proved_at_once("CRASHES=17 LOST=1", "commits_first counts_first");
+    // The first check has every rank's record, so the loss of a node needs no rehearsal.
+    c().assert_proved_at_once("CRASHES=7,17 LOST=2", "commits_first counts_first");
     c().assert_refused("CRASHES=15", "commits_first counts_first forgets_speed", "height");
 }
 

@@ -364,6 +364,11 @@ impl<'job> Proof<'job> {
             if first_rank(&self.comm, !untried.is_empty())?.is_some() && matches!(verdict, Verdict::Proved) {
                 (verdict, self.postponements) = (Verdict::Open { needs_commit: false }, POSTPONEMENTS);
             }
+            if matches!(verdict, Verdict::Proved)
+                && !verdict::has_tried_all_ranks(&self.comm, &check, &mut self.lessons)?
+            {
+                verdict = Verdict::Open { needs_commit: false };
+            }
         }
         let rehearsal = self.rehearsal.take();
         // After a fault in a rehearsal, its record may end early.

@@ -104,6 +104,8 @@ pub struct Lessons {
     pub is_erratic: bool,
     /// The arrays that have changed in steps which were compared.
     pub exercised: BTreeSet<String>,
+    /// Whether some check has succeeded for which no rank had lost its record.
+    pub has_tried_all_ranks: bool,
     pub has_warned: bool,
     pub rehearsals: u32,
     pub trial: Option<Trial>,

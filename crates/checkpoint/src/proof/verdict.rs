@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal::{Communicator, InPlace, Operation};
+use shoal::{Communicator, InPlace, Operation, link};
 
 use super::check::Check;
 use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE};
@@ -84,6 +84,16 @@ pub fn untried(
         Ok(())
     })?;
     Ok(changed)
+}
+
+/// For a check that has found nothing. A spare has no record, and its rank may be the only one to forget something.
+/// So one check in a job's life must be without such a rank. All ranks call it.
+pub fn has_tried_all_ranks(comm: &Communicator, check: &Check, lessons: &mut Lessons) -> Result<bool> {
+    let has_lost_record = link::has_spare_keeper() && check.record.preface.label.number == 0;
+    let mut any = [lessons.has_tried_all_ranks, has_lost_record].map(u8::from);
+    comm.allreduce(InPlace, &mut any, Operation::Max)?;
+    lessons.has_tried_all_ranks = any != [0, 1];
+    Ok(lessons.has_tried_all_ranks)
 }
 
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.

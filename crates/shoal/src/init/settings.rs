@@ -39,6 +39,8 @@ pub struct Settings {
     pub gate: bool,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
+    /// `SHOAL_HOST_VARIABLES`
+    pub host_variables: Vec<String>,
     /// `SHOAL_JOIN`
     pub join: Join,
     /// `SHOAL_JOIN_DIR`
@@ -278,6 +280,18 @@ pub const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "SHOAL_HOST_VARIABLES",
+        takes: "a list of names such as SCRATCH,SITE_*",
+        default: "those of launchers, `HOST`, `NODE`, `TMPDIR` and their like",
+        about: "More variables that describe a host. A spare under a keeper keeps its own, and gets all others from the lost rank.",
+        apply: |settings, text| {
+            settings.host_variables = text.split(',').map(String::from).collect();
+            let is_name =
+                |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+            settings.host_variables.iter().all(|it| is_name(it.strip_suffix('*').unwrap_or(it))).then_some(())
+        },
+    },
+    Setting {
         name: "SHOAL_JOB_START",
         takes: "seconds since 1970",
         default: "unknown",
@@ -465,6 +479,7 @@ impl Default for Settings {
             excused: None,
             gate: false,
             handover: None,
+            host_variables: Vec::new(),
             join: Join::Off,
             join_directory: None,
             machine: Given::default(),
