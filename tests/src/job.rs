@@ -125,6 +125,16 @@ impl Job {
 
     /// Runs on several machines, which are launchers on loopback that each hold the layout. Returns each one's run.
     pub fn run_on_machines(&self, machines: usize) -> Vec<Run> {
+        self.on_machines(machines, |jobs| {
+            thread::scope(|scope| {
+                let launchers = Vec::from_iter(jobs.iter().map(|job| scope.spawn(|| job.run())));
+                launchers.into_iter().map(|launcher| launcher.join().expect("the launcher ends")).collect()
+            })
+        })
+    }
+
+    /// Has `launch` start such launchers, all at once, and see them to their end.
+    pub fn on_machines<T>(&self, machines: usize, launch: impl FnOnce(Vec<Self>) -> T) -> T {
         let (_folder, secret) = new_secret();
         // An address of this job's own, where nothing else will take the port.
         let [_, a, b, c] = (RandomState::new().hash_one(()) as u32).to_le_bytes();
@@ -134,14 +144,10 @@ impl Job {
             "--machines {machines} --job job-{a}-{b}-{c} --rendezvous {rendezvous} --secret-file {}",
             secret.display()
         );
-        thread::scope(|scope| {
-            let launch = |machine| {
-                let job = self.clone().options(&format!("{shared} --machine {machine}"));
-                scope.spawn(move || job.out_of_turn(self.timeout).run())
-            };
-            let launchers: Vec<_> = (0..machines).map(launch).collect();
-            launchers.into_iter().map(|launcher| launcher.join().expect("the launcher ends")).collect()
-        })
+        let job = |machine| {
+            self.clone().options(&format!("{shared} --machine {machine}")).out_of_turn(self.timeout)
+        };
+        launch((0..machines).map(job).collect())
     }
 
     /// Runs under MPICH's launcher, with the option that lets survivors go on.

@@ -38,9 +38,28 @@ impl Running {
     /// Waits until the job has printed `cue` too.
     #[track_caller]
     pub fn await_cue(&self, cue: &str) {
+        self.await_printed(cue, |printed| printed.contains(cue));
+    }
+
+    /// Waits until something `holds` of all that the job has printed. `what` is for the error.
+    #[track_caller]
+    pub fn await_printed(&self, what: &str, holds: impl Fn(&str) -> bool) {
         let deadline = Instant::now() + Duration::from_secs(100);
-        while !self.printed().contains(cue) {
-            assert!(Instant::now() < deadline, "the job never said `{cue}`:\n{}", self.printed());
+        while !holds(&self.printed()) {
+            assert!(Instant::now() < deadline, "the job never said `{what}`:\n{}", self.printed());
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    /// Waits until the job has ended by itself, and returns the launcher's status and all that the job has printed.
+    #[track_caller]
+    pub fn await_end(mut self) -> (ExitStatus, String) {
+        let deadline = Instant::now() + Duration::from_secs(100);
+        loop {
+            if let Some(status) = self.launcher.try_wait().expect("the launcher is our child") {
+                return (status, self.printed());
+            }
+            assert!(Instant::now() < deadline, "the job has not ended:\n{}", self.printed());
             thread::sleep(Duration::from_millis(20));
         }
     }

@@ -14,6 +14,7 @@ use crate::error::{Result, fail};
 use crate::image::Label;
 use crate::ledger::{Progress, Record};
 use crate::memory::{Inventory, Memory};
+use crate::moves::Mover;
 use crate::partners::Partners;
 use crate::proof::Proof;
 use crate::saver::{Demand, Saver};
@@ -42,6 +43,7 @@ pub struct Checkpoints<'job> {
     pub(crate) arrays: Arrays,
     pub(crate) code: Code,
     pub(crate) proof: Option<Proof<'job>>,
+    pub(crate) mover: Mover,
     /// How many messages this rank has sent for the loop's own start.
     own_messages: i64,
     rack: Option<String>,
@@ -65,6 +67,7 @@ impl<'job> Checkpoints<'job> {
             arrays: Arrays::default(),
             code: Code::open()?,
             proof: None,
+            mover: Mover::open(&settings)?,
             own_messages: 0,
             rack: settings.rack_or_switches(),
             lost_output: None,
@@ -94,14 +97,16 @@ impl<'job> Checkpoints<'job> {
     /// Like [`commit`](Self::commit), for memory that is no slice.
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         link::stop_if_doomed();
+        self.mover.enter_commit(&self.comm);
         self.check_names(regions)?;
         self.code.check_libraries_once_more()?;
         link::end_setup(self.latest.number > 0);
         let files = self.sync_output()?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
-        self.confirm(Occasion::Commit)?;
+        let wants_review = self.confirm(Occasion::Commit)?;
         self.hear_proof(|proof| proof.meet_in_commit(&|name| regions.get(name).cloned()))?;
+        let is_moving = wants_review && self.review_nodes()?;
         let label = Label { number: self.latest.number + 1, ..self.latest };
         if let Some(saver) = &mut self.saver {
             saver.plan(&self.comm, label)?;
@@ -114,7 +119,12 @@ impl<'job> Checkpoints<'job> {
             saver.write_if_pending(label, &image)?;
         }
         self.prove(|proof| proof.leave_commit(label, regions))?;
-        self.memory.add(&self.comm, &self.partners, image)
+        self.memory.add(&self.comm, &self.partners, image)?;
+        if is_moving {
+            self.confirm(Occasion::Commit)?;
+        }
+        self.mover.leave_commit(&self.comm);
+        Ok(())
     }
 
     /// Waits until the last commit is confirmed, and the last that was due for the disk is there. All ranks call it.
@@ -189,10 +199,12 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Waits until every copy of the latest checkpoint has arrived and been checked. Only then do the earlier ones go.
-    fn confirm(&mut self, occasion: Occasion) -> Result {
-        self.finish_copies(occasion)?;
+    /// Returns whether any rank wants the [nodes reviewed](Self::review_nodes).
+    fn confirm(&mut self, occasion: Occasion) -> Result<bool> {
+        let wants_review = self.finish_copies(occasion)?;
         self.note_confirmed()?;
-        Ok(self.memory.keep_only(|number| number == self.latest.number)?)
+        self.memory.keep_only(|number| number == self.latest.number)?;
+        Ok(wants_review)
     }
 
     fn note_confirmed(&mut self) -> Result {
@@ -204,7 +216,7 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Returns once all ranks have their copies.
-    fn finish_copies(&mut self, occasion: Occasion) -> Result {
+    fn finish_copies(&mut self, occasion: Occasion) -> Result<bool> {
         self.memory.finish_copies()?;
         self.progress.change(|progress| progress.checked = self.latest.number)?;
         let mut ranks_at = [
@@ -214,10 +226,11 @@ impl<'job> Checkpoints<'job> {
             0,
             (self.window_use.restored != 0).into(),
             self.window_use.has_doubtful_access().into(),
+            self.mover.wants_review().into(),
         ];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
-        let [commit, wait, sync, end, restorers, early_origins] = ranks_at;
+        let [commit, wait, sync, end, restorers, early_origins, reviewers] = ranks_at;
         if restorers > 0 && early_origins > 0 {
             self.window_use.check(&self.comm)?;
         }
@@ -228,7 +241,7 @@ impl<'job> Checkpoints<'job> {
                 "ranks disagree on when to commit: {commit} commit, {wait} wait, {sync} sync and {end} have finished"
             );
         }
-        Ok(())
+        Ok(reviewers > 0)
     }
 
     /// Leaves nothing under way, after a pass that has succeeded here.
@@ -247,6 +260,7 @@ impl<'job> Checkpoints<'job> {
         let sent = self.comm.backlog().sent;
         let confirmed = self.meet()?;
         self.code.meet(&self.comm)?;
+        self.mover.meet(&self.comm)?;
         self.code.check_libraries()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= confirmed);
         let of_confirmed = self.memory.images().iter().find(|image| image.number() == confirmed);
@@ -265,7 +279,7 @@ impl<'job> Checkpoints<'job> {
         if let Some(saver) = &mut self.saver {
             saver.begin_pass(&self.comm, number)?;
         }
-        self.proof = Proof::begin(&self.comm, self.memory.image(number, self.comm.rank()))?;
+        self.proof = Some(Proof::begin(&self.comm, self.memory.image(number, self.comm.rank()))?);
         // Later numbers will be used again, so no rank may still have an image of one.
         self.comm.barrier()?;
         self.own_messages = self.comm.backlog().sent - sent;

@@ -7,7 +7,15 @@ use crate::error::{Result, fail};
 use crate::rescue::{finish_saving, start_saving};
 use crate::run::finish_run;
 
-const HOOKS: Hooks = Hooks { start_saving, finish_saving, finish_run };
+const HOOKS: Hooks = Hooks { start_saving, finish_saving, finish_run, is_portable };
+
+/// A rank takes along its images, what it knows of them, and its records for the proof. The rest is about its host.
+fn is_portable(name: &str, file: &std::fs::File) -> bool {
+    match name.starts_with(crate::memory::PREFIX) {
+        true => !matches!(shoal_os::slot::peek(file), Ok(None)),
+        false => name.starts_with("checkpoint-") && name != crate::saver::HOLD || name.starts_with("proof-"),
+    }
+}
 
 /// Makes this process the keeper of its own command, and returns in the model that it starts.
 ///

@@ -38,6 +38,7 @@ mod keeping;
 mod ledger;
 mod limits;
 mod memory;
+mod moves;
 mod partners;
 mod program;
 mod proof;

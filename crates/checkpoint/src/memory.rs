@@ -18,7 +18,7 @@ use crate::error::{Result, fail};
 use crate::image::Image;
 use crate::partners::Partners;
 
-const PREFIX: &str = "checkpoint-image-";
+pub const PREFIX: &str = "checkpoint-image-";
 
 /// The files of all slots, by name.
 pub fn slots() -> io::Result<Vec<(String, File)>> {

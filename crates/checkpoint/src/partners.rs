@@ -23,6 +23,11 @@ use crate::image::checksum;
 /// Labels of a rank's rack and of its node.
 pub type Place = [u64; 2];
 
+/// The same for all processes of one machine, until it starts again.
+pub fn kernel_label() -> u64 {
+    checksum(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default())
+}
+
 #[derive(Default)]
 pub struct Partners {
     /// Each rank's domain, which is known by its lowest rank.
@@ -38,7 +43,7 @@ impl Partners {
     pub fn choose(comm: &Communicator, rack: Option<&str>) -> Result<Self> {
         let own = [
             checksum(rack.unwrap_or_default().as_bytes()),
-            checksum(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()),
+            kernel_label(),
             fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino()),
             checksum(comm.node_name().as_bytes()),
         ];

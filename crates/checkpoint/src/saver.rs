@@ -25,7 +25,7 @@ use crate::task::Task;
 use crate::{announce, first_rank, program, share};
 
 /// The name under which a keeper has the [hold](Disk::hold) on the run, so that it lasts between passes.
-const HOLD: &str = "checkpoint-hold";
+pub const HOLD: &str = "checkpoint-hold";
 
 /// This process's work on the pending checkpoint.
 #[derive(Default)]

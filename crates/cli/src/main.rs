@@ -40,6 +40,7 @@ enum Command {
     Doctor(doctor::Options),
     Status(status::Options),
     SuspendTimeouts(status::suspension::Options),
+    Drain(status::drain::Options),
     Explain(explain::Options),
     Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
@@ -95,6 +96,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Doctor(options) => doctor::doctor(&options),
         Command::Status(options) => status::status(&options).map(|()| 0),
         Command::SuspendTimeouts(options) => status::suspension::suspend(&options).map(|()| 0),
+        Command::Drain(options) => status::drain::drain(&options),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
         Command::Proxy => launch::serve_as_proxy().map(|()| 0),

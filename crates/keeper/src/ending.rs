@@ -20,6 +20,7 @@ impl Keeper<'_> {
     pub fn finish(&mut self) -> ! {
         // What the model leaves running is now its launcher's business, and finalizing starts helpers that must be orphans.
         self.orphans = None;
+        self.close_way_back();
         let (job, rank, hooks) = (self.comm.job(), self.comm.rank(), self.hooks);
         let conclude = |result: Result<(), Failure>| -> Result<(), Infallible> {
             let Err(failure) = result else { return Ok(()) };

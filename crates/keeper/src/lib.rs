@@ -14,9 +14,11 @@ mod birth;
 mod duties;
 mod ending;
 mod files;
+mod handover;
 mod input;
 mod limits;
 mod model;
+mod moves;
 mod orphans;
 mod pass;
 mod passes;
@@ -44,6 +46,8 @@ pub struct Hooks {
     pub finish_saving: fn(),
     /// Says that the model has succeeded on this rank.
     pub finish_run: fn(),
+    /// Whether an entry of the shelf goes along with its rank when that moves.
+    pub is_portable: fn(&str, &std::fs::File) -> bool,
 }
 
 /// Why a keeper's own work has failed.

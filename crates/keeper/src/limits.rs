@@ -57,3 +57,9 @@ pub const HOOK_POLL: Duration = Duration::from_millis(10);
 
 /// After an outage each keeper sends the next so much, which takes a connection and packets of full size.
 pub const LOAD_BYTES: usize = 128 << 10;
+
+/// A rank's checkpoints go to its next keeper this much at a time.
+pub const HANDOVER_BYTES: usize = 4 << 20;
+
+/// How often a keeper whose rank has moved away looks whether it is to come back, or may end.
+pub const RESERVE_POLL: Duration = Duration::from_millis(20);

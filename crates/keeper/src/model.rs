@@ -12,6 +12,7 @@ use rustix::io::{FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use shoal::Communicator;
+use shoal::link::moves::{self, Plan};
 use shoal::link::page::{self, Welcome, Word};
 use shoal::link::{self, Request, shelf};
 use shoal::progress::ending::abort_status;
@@ -58,6 +59,10 @@ pub struct Model {
     pub has_entered_loop: bool,
     /// What it has reported, and now waits to be killed for.
     pub report: Option<Reason>,
+    /// Where its rank is to go, if it asks to start again.
+    pub plan: Option<Plan>,
+    /// It has said that the last move stands.
+    pub has_settled_move: bool,
     /// `None` unless it is stopped.
     stopped_for: Option<Duration>,
     /// Whether other ranks would wait for it, and the job has time limits.
@@ -101,6 +106,8 @@ impl Model {
             phase: if welcome.is_restartable { Phase::Restartable } else { Phase::Before },
             has_entered_loop: false,
             report: None,
+            plan: None,
+            has_settled_move: false,
             stopped_for: None,
             may_stall: comm.size() > 1 && comm.has_timeouts(),
         })
@@ -168,6 +175,9 @@ impl Model {
                     let _ = link::send(socket, &(), None);
                     self.pid().into_iter().for_each(|pid| signals.pay(pid));
                 }
+                Request::ReadySpares => drop(link::send(socket, &moves::ready_spares(), None)),
+                Request::PlanMove(plan) => self.plan = Some(plan),
+                Request::SettleMove => self.has_settled_move = true,
                 Request::LeaveLoop => self.phase = Phase::Leaving,
                 Request::GiveUp => self.phase = Phase::After,
                 Request::FailedStart(text) => {

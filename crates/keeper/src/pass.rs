@@ -40,6 +40,8 @@ pub struct Post {
 pub enum Outcome {
     /// The keepers must vote.
     Vote,
+    /// The model has said that the last move stands. The pass goes on.
+    SettledMove,
     /// Every model has finalized, or none has used MPI.
     Done,
 }
@@ -145,6 +147,9 @@ impl Post {
         let bell = self.bell.clone();
         comm.ring_at_trouble(move || ring(&bell));
         loop {
+            if self.model.as_mut().is_some_and(|it| std::mem::take(&mut it.has_settled_move)) {
+                return Outcome::SettledMove;
+            }
             // Otherwise the model finds out for itself, as in a job without keepers.
             if let Some(failure) = comm.lost_member("the pass").filter(|_| self.is_restartable()) {
                 reason::note(&mut self.finding, Error::Call(shoal::Error::Failure(failure)).into());

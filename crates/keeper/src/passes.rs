@@ -16,6 +16,7 @@ use std::{env, fs};
 
 use serde::{Deserialize, Serialize};
 use shoal::init::settings::Settings;
+use shoal::link::moves::Plan;
 use shoal::link::page::{Welcome, Word, word};
 use shoal::{Communicator, link};
 
@@ -23,6 +24,7 @@ use crate::birth::Births;
 use crate::input::Input;
 use crate::limits::{CRASHES, FUTILE_PASSES, KILLING_TIME, LOAD_BYTES};
 use crate::model::{Model, Phase, withhold_launchers_files};
+use crate::moves::Move;
 use crate::orphans::Orphans;
 use crate::pass::{Outcome, Post};
 use crate::reason::{self, Kind, Reason};
@@ -48,6 +50,11 @@ const WAS_KILLED: u32 = 1 << 11;
 /// It has started its model in this pass, or has run the hook that comes before.
 const HAS_STARTED: u32 = 1 << 12;
 const HAS_RUN_HOOK: u32 = 1 << 13;
+/// Its model has not planned a [move](crate::moves) to spares, or one back.
+const PLANS_NO_MOVE: u32 = 1 << 14;
+const PLANS_NO_RETURN: u32 = 1 << 15;
+/// It has had no part in the last move, or has been told that this stands.
+const HAS_NO_WAY_BACK: u32 = 1 << 16;
 
 /// What all keepers know alike. A spare is told it when they meet.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +74,8 @@ pub struct Keeper<'job> {
     pub hooks: Hooks,
     pub post: Post,
     pub orphans: Option<Orphans>,
+    /// The last move, for as long as its keepers may have to hear of this one.
+    pub last_move: Option<Move<'job>>,
     history: History,
     /// Whether the program had begun when this process became its keeper.
     is_late: bool,
@@ -92,6 +101,7 @@ impl<'job> Keeper<'job> {
             hooks,
             post: Post::new(Input::own(is_late)?, hooks)?,
             orphans: Some(Orphans::adopt()?),
+            last_move: None,
             history: History::default(),
             is_late,
             cause: None,
@@ -102,11 +112,14 @@ impl<'job> Keeper<'job> {
     }
 
     pub fn run(mut self) -> ! {
+        if self.comm.rank() >= self.comm.working_ranks() {
+            self.arrive();
+        }
         loop {
             if let Err(error) = self.begin_pass() {
                 reason::note(&mut self.post.finding, error.into());
             }
-            if let Err(error) = self.see_pass_through().and_then(|()| self.rebuild()) {
+            if let Err(error) = self.see_pass_through().and_then(|plan| self.regroup(plan)) {
                 self.fail_for(error)
             }
         }
@@ -142,6 +155,7 @@ impl<'job> Keeper<'job> {
             has_spare_keeper: comm.is_replacement(),
             is_restartable: self.history.has_entered_loop || restarts().is_some(),
             has_restarts: restarts().is_some(),
+            has_late_keeper: self.is_late,
             spares: Settings::from_env().map_or(0, |it| it.spares),
             site: comm.site(),
         };
@@ -155,14 +169,17 @@ impl<'job> Keeper<'job> {
         Ok(())
     }
 
-    /// It returns only if the model is to be started again, and is dead.
-    fn see_pass_through(&mut self) -> shoal::Result<()> {
+    /// It returns only if the model is to be started again, and is dead. All keepers then get a plan for a move, or none does.
+    fn see_pass_through(&mut self) -> shoal::Result<Option<Plan>> {
         loop {
             let may_be_absent = !self.is_late && self.history.passes == 1;
-            if let Some(births) = self.history.births.as_mut()
-                && let Outcome::Done = self.post.attend(&self.comm, births, may_be_absent)
-            {
-                self.finish()
+            match self.history.births.as_mut().map(|it| self.post.attend(&self.comm, it, may_be_absent)) {
+                Some(Outcome::Done) => self.finish(),
+                Some(Outcome::SettledMove) => {
+                    self.close_way_back();
+                    continue;
+                }
+                Some(Outcome::Vote) | None => {}
             }
             let own = self.cast_ballot();
             let voter = Voter { comm: &self.comm, hooks: self.hooks };
@@ -178,7 +195,9 @@ impl<'job> Keeper<'job> {
             }
             // If all were asked to end and one has, the job ends. Otherwise a spare takes that one's place.
             let is_ending = raised & HAS_OBEYED != 0 && raised & WAS_NOT_ASKED == 0;
-            let is_final = raised & IS_FINAL != 0 || raised & IS_RESTARTABLE == 0 || is_ending;
+            let plan = self.agreed_plan(raised, loss.is_some());
+            let is_final =
+                (raised & IS_FINAL != 0 || raised & IS_RESTARTABLE == 0) && plan.is_none() || is_ending;
             if own & HAS_OBEYED != 0 && (!is_final || raised & HAS_NOT_OBEYED == 0) {
                 self.obey()
             } else if is_ending {
@@ -199,7 +218,25 @@ impl<'job> Keeper<'job> {
             self.post.kill_model();
             self.post.signals.renew_request();
             self.orphans.iter().for_each(Orphans::kill);
-            return self.count_pass(raised, loss.is_some() || raised & HAS_OBEYED != 0);
+            return self.count_pass(raised, loss.is_some() || raised & HAS_OBEYED != 0).map(|()| plan);
+        }
+    }
+
+    /// Any fault comes before a move. And a model that fails where it has just moved to gets one more try where it was.
+    fn agreed_plan(&mut self, raised: u32, has_lost_keeper: bool) -> Option<Plan> {
+        let is_short_handed = has_lost_keeper || raised & HAS_OBEYED != 0;
+        if is_short_handed || raised & HAS_NO_WAY_BACK != 0 {
+            self.close_way_back();
+        }
+        let has_failed = raised & (IS_FINAL | HAS_CRASHED) != 0 && raised & HAS_COMMITTED == 0;
+        if is_short_handed {
+            None
+        } else if raised & HAS_NO_WAY_BACK == 0
+            && (has_failed || raised & (PLANS_NO_RETURN | HAS_MET_FAULT) == 0)
+        {
+            Some(Plan::Back)
+        } else {
+            self.post.model.as_ref()?.plan.clone().filter(|_| raised & (PLANS_NO_MOVE | HAS_MET_FAULT) == 0)
         }
     }
 
@@ -226,7 +263,7 @@ impl<'job> Keeper<'job> {
         self.post.settle();
         let (trouble, model) = (self.post.trouble(), self.post.model.as_ref());
         let (kind, phase) = (trouble.as_ref().map(|it| it.kind), model.map(|it| it.phase));
-        let has_obeyed = self.has_obeyed();
+        let (has_obeyed, plan) = (self.has_obeyed(), model.and_then(|it| it.plan.as_ref()));
         let has_aborted = model.is_some_and(|it| it.session.abort.is_some());
         let is_final =
             trouble.as_ref().is_some_and(Reason::is_final) || has_aborted || phase == Some(Phase::After);
@@ -245,6 +282,9 @@ impl<'job> Keeper<'job> {
             (HAS_OBEYED, has_obeyed),
             (HAS_NOT_OBEYED, !has_obeyed),
             (WAS_NOT_ASKED, signals::open_request().is_none()),
+            (PLANS_NO_MOVE, !matches!(plan, Some(Plan::Away { .. }))),
+            (PLANS_NO_RETURN, plan != Some(&Plan::Back)),
+            (HAS_NO_WAY_BACK, !self.last_move.as_ref().is_some_and(Move::is_open)),
         ];
         self.post.finding = None;
         trouble.into_iter().for_each(|it| reason::note(&mut self.cause, it));
@@ -252,6 +292,8 @@ impl<'job> Keeper<'job> {
     }
 
     fn leave_loop(&mut self) {
+        self.close_way_back();
+        word(Word::IsMovable).store(0, Relaxed);
         if let Some(Err(cause)) = self.post.input.feeder().map(|feeder| feeder.end_loop()) {
             self.post.refuse(Error::from(cause).to_string());
         }
@@ -293,7 +335,11 @@ impl<'job> Keeper<'job> {
         Ok(())
     }
 
-    fn rebuild(&mut self) -> shoal::Result<()> {
+    /// Makes the communicator of the next pass.
+    fn regroup(&mut self, plan: Option<Plan>) -> shoal::Result<()> {
+        if plan.map_or(Ok(false), |plan| self.carry_out(plan))? {
+            return Ok(());
+        }
         let voter = Voter { comm: &self.comm, hooks: self.hooks };
         let mut broken_since = self.futile_since;
         // `shoal run` knows whether a respawn may yet let the model act on a request to end.

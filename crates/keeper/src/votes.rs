@@ -89,7 +89,7 @@ impl<'job> Voter<'_, 'job> {
     }
 
     /// Repeats a vote until the network is back. The library ends the attempts at `SHOAL_OUTAGE_DEADLINE`, with another error.
-    fn through_outages<T>(self, call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
+    pub fn through_outages<T>(self, call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
         let mut next_notice = Instant::now();
         loop {
             let outage = match call() {

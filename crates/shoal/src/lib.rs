@@ -39,7 +39,8 @@ pub use shoal_transport::{control, directory, emulation};
 pub use shoal_wire::Envelope;
 
 pub use crate::api::{
-    Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, Shipment, init,
+    Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, Shipment, Vitals,
+    init,
 };
 pub use crate::error::{Error, Result};
 

@@ -223,7 +223,10 @@ fn a_spare_keeps_the_variables_of_its_host() {
     let wrapper = "sh -c '[ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'";
     let line = format!("HARM=keeper shoal run --layout 3x1 --spares 1 -- {wrapper}");
     // Rank 1 adds 100 in the 25 steps before its loss, and the spare adds 1.
-    assert_prints(&format!("SHOAL_HOST_VARIABLES=SITE,SHA* {line}"), &["going on from", "sum 2595"]);
+    assert_prints(
+        &format!("SHOAL_PROOF=off SHOAL_HOST_VARIABLES=SITE,SHA* {line}"),
+        &["going on from", "sum 2595"],
+    );
 }
 
 #[test]

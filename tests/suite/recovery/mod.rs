@@ -9,6 +9,7 @@ pub mod long {
     mod keepers;
     mod mishaps;
     mod moved_arrays;
+    mod moves;
     mod proof;
     mod resilient_loop;
     mod restarts;

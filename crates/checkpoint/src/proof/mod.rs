@@ -22,6 +22,7 @@ mod watch;
 use std::collections::BTreeMap;
 
 use shoal::init::settings::{Proving, Settings};
+use shoal::link::moves::{self, Plan};
 use shoal::{Communicator, InPlace, Operation, Shipment, link};
 use shoal_os::Region;
 
@@ -45,7 +46,11 @@ pub(crate) struct Proof<'job> {
     comm: Communicator<'job>,
     /// Ranks say that they are ready at no fixed place among their other calls, so that has a communicator to itself.
     aside: Communicator<'job>,
+    /// Otherwise it only ends the pass for a move.
+    pub is_on: bool,
     is_rehearsal_asked: bool,
+    /// Why ranks are to move, at the next start. It is the same on all ranks.
+    moving: Option<String>,
     records: Records,
     lessons: Lessons,
     budget: Budget,
@@ -120,8 +125,8 @@ impl<'job> Checkpoints<'job> {
 }
 
 impl<'job> Proof<'job> {
-    /// For a pass that starts from `image`, if any. All ranks call it, and all get `None` if nothing is to be proved.
-    pub fn begin(comm: &Communicator<'job>, image: Option<&Image>) -> Result<Option<Self>> {
+    /// For a pass that starts from `image`, if any. All ranks call it.
+    pub fn begin(comm: &Communicator<'job>, image: Option<&Image>) -> Result<Self> {
         let proving = Settings::from_env().map_or(Proving::On, |settings| settings.proving);
         let mut lessons = Lessons::load().map_err(shelf_error)?;
         let records = Records::open().map_err(shelf_error)?;
@@ -134,13 +139,16 @@ impl<'job> Proof<'job> {
         let flags = [is_off, proving == Proving::Rehearse].map(u32::from);
         let mut most = [flags[0], flags[1], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
         comm.allreduce(InPlace, &mut most, Operation::Max)?;
-        let [0, is_asked, rehearsals, earlier_passes] = most else { return Ok(None) };
+        let [is_off, is_asked, rehearsals, earlier_passes] = most;
+        let is_on = is_off == 0;
         lessons.rehearsals = rehearsals;
 
         let mut proof = Self {
             comm: comm.clone(),
             aside: comm.duplicate()?,
-            is_rehearsal_asked: is_asked == 1,
+            is_on,
+            is_rehearsal_asked: is_on && is_asked == 1,
+            moving: None,
             records,
             lessons,
             budget: Budget::new(),
@@ -157,18 +165,18 @@ impl<'job> Proof<'job> {
             awaited: BTreeMap::new(),
             postponements: 0,
         };
+        if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
+            proof.say(&format!("starting again from checkpoint {}, {cause}", proof.number));
+        }
         // A job that resumes has no record, and its user expects no step to be repeated.
-        if let Some(image) = image.filter(|_| link::pass() > 0) {
+        if let Some(image) = image.filter(|_| is_on && link::pass() > 0) {
             proof.begin_check(record.unwrap_or_default(), image)?;
         }
-        Ok(Some(proof))
+        Ok(proof)
     }
 
     fn begin_check(&mut self, record: Record, image: &Image) -> Result {
         self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
-        if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
-            self.say(&format!("starting again from checkpoint {}, {cause}", self.number));
-        }
         self.counters = record.preface.counters.clone();
         self.stage = Stage::Checking(Box::new(Check::new(record, known::digests_of(image))));
         watch::set(true);
@@ -251,7 +259,8 @@ impl<'job> Proof<'job> {
             self.awaited.clear();
         }
         self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
-        let has_time = self.budget.grant(label.number, regions.values().map(Region::len).sum());
+        self.rehearsal = self.rehearsal.or(self.moving.is_some().then_some(Rehearsal::Move));
+        let has_time = self.is_on && self.budget.grant(label.number, regions.values().map(Region::len).sum());
         if self.rehearsal.is_none() && (!has_time || self.lessons.is_erratic) {
             self.stop();
             return Ok(());
@@ -260,7 +269,9 @@ impl<'job> Proof<'job> {
         self.stage = Stage::Recording { has_enough: false };
         watch::set(!self.counters.is_empty());
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
-        let preface = Preface { label, origin: label, rehearsal: self.rehearsal, counters, moved };
+        // The pass after a move is checked like that after a fault.
+        let rehearsal = self.rehearsal.filter(|it| *it != Rehearsal::Move);
+        let preface = Preface { label, origin: label, rehearsal, counters, moved };
         self.records.begin(&preface);
         Ok(())
     }
@@ -295,8 +306,23 @@ impl<'job> Proof<'job> {
     fn unproved_recovery(&self) -> Option<u64> {
         match self.due.or(self.rehearsal)? {
             Rehearsal::Short(recovery) | Rehearsal::Whole(recovery) => Some(recovery),
-            Rehearsal::Asked => None,
+            Rehearsal::Asked | Rehearsal::Move => None,
         }
+    }
+
+    /// For a commit that all ranks have met in. Whether nothing is left to prove of this pass's start.
+    pub fn is_done(&self) -> bool {
+        self.unproved_recovery().is_none() && self.may_move()
+    }
+
+    /// Likewise, whether a move can follow this commit.
+    pub fn may_move(&self) -> bool {
+        self.moving.is_none() && !matches!(self.stage, Stage::Recommitting(_))
+    }
+
+    /// Has all ranks start again after this commit, as soon as they have a record of two steps to hold the next pass to.
+    pub fn end_pass_for_move(&mut self, why: String) {
+        self.moving = Some(why);
     }
 
     fn get_ready(&mut self) {
@@ -330,6 +356,9 @@ impl<'job> Proof<'job> {
     }
 
     fn start_rehearsal(&self) -> ! {
+        if let Some(why) = &self.moving {
+            link::start_again(why)
+        }
         link::start_again(&match self.rehearsal {
             Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
                 format!("to check the recovery from checkpoint {recovery}")
@@ -340,6 +369,15 @@ impl<'job> Proof<'job> {
 
     fn repeat(&self) -> ! {
         link::start_again("to see whether a difference from the first time has come by chance")
+    }
+
+    /// A node may compute other bits than the one whose ranks it has taken. Only if they differ on that too is the model at fault.
+    fn go_back(&mut self) -> Result {
+        self.lessons.trial = None;
+        self.lessons.store().map_err(shelf_error)?;
+        moves::plan(Plan::Back);
+        self.comm.barrier()?;
+        link::start_again("back on the old node, since the new one computes other values")
     }
 
     /// Ends a check, at a commit of these `arrays` or else at the end. All ranks call it.
@@ -379,6 +417,7 @@ impl<'job> Proof<'job> {
         self.lessons.store().map_err(shelf_error)?;
         warning.iter().for_each(|text| self.say(text));
         match (verdict, rehearsal) {
+            (Verdict::Refused(_), None) if first_rank(&self.comm, !moves::has_way_back())?.is_none() => self.go_back()?,
             (Verdict::Refused(text), _) => return Err(Error::Final(ErrorKind::Checkpoint, text)),
             (Verdict::Repeat, _) => {
                 self.comm.barrier()?;

@@ -60,6 +60,8 @@ pub enum Rehearsal {
     Whole(u64),
     /// All of it is, by `--rehearse`.
     Asked,
+    /// Its first steps are, since ranks then move to other nodes.
+    Move,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

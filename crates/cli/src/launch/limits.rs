@@ -103,6 +103,9 @@ pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
 /// A rank that exits within this of SIGINT or SIGTERM is taken to obey that, so spares that had the signal do not replace it.
 pub const OBEDIENCE: Duration = Duration::from_secs(60);
 
+/// How long a launcher holds SIGTERM back for a commit that would move its node's ranks.
+pub const NOTICE_TIME: Duration = Duration::from_secs(10);
+
 /// How long a signal is held back, since a sender that goes through all processes may come to the launcher first.
 pub const BROADCAST_LAG: Duration = Duration::from_millis(250);
 

@@ -29,6 +29,7 @@ mod injector;
 mod ledger;
 mod limits;
 mod machines;
+mod notice;
 mod noticeboard;
 mod program;
 mod proxies;
@@ -108,7 +109,7 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let proxies = Proxies::hire(job, shares, listening, emulated_network.as_ref(), &events)
         .context("cannot start the job")?;
     let tree = meeting.map_or(Ok(Tree::default()), |meeting| Tree::grow(meeting, &events))?;
-    Ok(Supervisor::new(job, proxies, tree, Injector::new(job, emulated_network)).supervise(&events, &inbox))
+    Ok(Supervisor::new(job, proxies, tree, Injector::new(job, emulated_network), events).supervise(&inbox))
 }
 
 impl Job {

@@ -24,6 +24,7 @@ use super::limits::{
     SIGNAL_NOTICE, SILENCE, STALL, STRANDED, TICK,
 };
 use super::machines::{Extinction, Heard, Note, Survivors, Tree, Vigil};
+use super::notice::Notice;
 use super::noticeboard::Noticeboard;
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
@@ -48,6 +49,10 @@ pub enum Event {
     Flushed,
     Heard(Heard),
     Signal(i32),
+    /// The drain for which SIGTERM is [held](Notice) has ended, and may have left no process to get that.
+    NoticeOver {
+        is_empty: bool,
+    },
     /// The job's output cannot be written.
     Unwritable(io::Error),
 }
@@ -63,6 +68,10 @@ pub struct Supervisor<'job> {
     /// For how long no machine is known to have had a rank.
     extinct_for: Option<Duration>,
     has_told_of_extinction: bool,
+    notice: Notice,
+    events: Sender<Event>,
+    /// Whether the ranks have said that they are keepers.
+    has_keepers: bool,
     noticeboard: Option<Noticeboard>,
     ending_mark: EndingMark,
     injector: Injector<'job>,
@@ -138,7 +147,13 @@ struct Barrier {
 }
 
 impl<'job> Supervisor<'job> {
-    pub fn new(job: &'job Job, proxies: Proxies, tree: Tree, injector: Injector<'job>) -> Self {
+    pub fn new(
+        job: &'job Job,
+        proxies: Proxies,
+        tree: Tree,
+        injector: Injector<'job>,
+        events: Sender<Event>,
+    ) -> Self {
         Self {
             job,
             proxies_present: proxies.size(),
@@ -149,6 +164,9 @@ impl<'job> Supervisor<'job> {
             extinct_for: None,
             has_told_of_extinction: false,
             survivors: Survivors::new(&tree, job.outage_deadline),
+            notice: Notice::default(),
+            events,
+            has_keepers: false,
             noticeboard: None,
             ending_mark: EndingMark::new(job.ending_mark.clone()),
             tree,
@@ -189,7 +207,7 @@ impl<'job> Supervisor<'job> {
     }
 
     /// Sees the job to its end, and returns its exit status.
-    pub fn supervise(mut self, events: &Sender<Event>, inbox: &Receiver<Event>) -> u8 {
+    pub fn supervise(mut self, inbox: &Receiver<Event>) -> u8 {
         self.injector.start_clock(Origin::Launch);
         while self.proxies_present > 0 {
             let timeout = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
@@ -229,7 +247,7 @@ impl<'job> Supervisor<'job> {
         if let Some(board) = self.noticeboard.as_ref().filter(|_| excused.is_some() || self.abort.is_some()) {
             board.post_epitaph(excused);
         }
-        self.wind_up(events, inbox)
+        self.wind_up(inbox)
     }
 
     fn watch_extinction(&mut self) {
@@ -362,27 +380,27 @@ impl<'job> Supervisor<'job> {
     }
 
     /// Returns the exit status, once all output is out.
-    fn wind_up(mut self, events: &Sender<Event>, inbox: &Receiver<Event>) -> u8 {
+    fn wind_up(mut self, inbox: &Receiver<Event>) -> u8 {
         self.report_later_failures();
         self.report_failed_finalize();
         self.report_cut_off();
         self.injector.report_unused();
-        self.flush(events, inbox);
+        self.flush(inbox);
         // That may have failed, and said so.
-        self.flush(events, inbox);
+        self.flush(inbox);
         let status =
             match self.verdict.filter(|&status| status != 0).unwrap_or(self.rank_table.ledger.status()) {
                 0 => self.loss.unwrap_or(0),
                 status => status,
             };
-        self.flush(events, inbox);
+        self.flush(inbox);
         self.tree.part();
         status
     }
 
     /// Waits for the reader for as long as it takes, unless a signal has asked for the end and it reads nothing.
-    fn flush(&mut self, events: &Sender<Event>, inbox: &Receiver<Event>) {
-        console::flush(events.clone(), Event::Flushed);
+    fn flush(&mut self, inbox: &Receiver<Event>) {
+        console::flush(self.events.clone(), Event::Flushed);
         let mut progress = console::progress();
         while !self.has_lost_reader {
             match inbox.recv_timeout(READER_TIMEOUT) {
@@ -440,7 +458,9 @@ impl<'job> Supervisor<'job> {
             Event::Report(report) => self.handle_report(report),
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
-            Event::Signal(signal) => self.pass_on(signal),
+            Event::Signal(signal) => self.take_signal(signal),
+            Event::NoticeOver { is_empty: true } => _ = self.notice.release(),
+            Event::NoticeOver { is_empty: false } => self.end_notice(),
             Event::ReceiptDue(node) => {
                 // A program that was asked to end may have stopped short.
                 let is_whole = self.loss.is_none() && self.request_to_end.is_none() && self.curfew.is_none();
@@ -581,6 +601,10 @@ impl<'job> Supervisor<'job> {
             }
             Note::Extinct(is_extinct) => self.extinction.hear(link, is_extinct, Instant::now()),
             Note::Pong => self.survivors.hear(link),
+            Note::Terminated => {
+                self.spread_termination();
+                self.end_notice();
+            }
             // The rest no longer matters to ranks that have ended.
             _ if self.pace.is_some() => {}
             Note::Arrived(news) => self.arrive(news),
@@ -686,8 +710,8 @@ impl<'job> Supervisor<'job> {
 
     fn release(&mut self, news: Pairs) {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
-        let awaits_models = self.job.has_workers_here()
-            && news.iter().any(|(key, value)| key == STARTED_KEY && value == KEEPERS);
+        self.has_keepers = news.iter().any(|(key, value)| key == STARTED_KEY && value == KEEPERS);
+        let awaits_models = self.job.has_workers_here() && self.has_keepers;
         self.is_shoals |= news.iter().any(|(key, _)| key.starts_with("shoal-"));
         self.barrier = Barrier::default();
         self.tree.send_down(&Note::Release(news.clone()));
@@ -858,6 +882,39 @@ impl<'job> Supervisor<'job> {
         match self.request_to_end {
             Some((signal, _)) => self.end(Ending::Killed(signal).status(), Some(reason)),
             None => self.fail(&reason, 1),
+        }
+    }
+
+    fn take_signal(&mut self, signal: i32) {
+        let is_notice = signal == SIGTERM
+            && self.has_keepers
+            && self.spread_termination()
+            && self.job.has_other_machines
+            && self.job.site.own.len() == 1
+            && self.request_to_end.is_none()
+            && self.pace.is_none()
+            && self.curfew.is_none();
+        if is_notice && self.notice.hold(self.events.clone()) {
+            return;
+        }
+        if signals::asks_to_end(signal) {
+            self.end_notice();
+        }
+        self.pass_on(signal);
+    }
+
+    /// Tells the other launchers that one has had SIGTERM, if that is news. Returns whether it is.
+    fn spread_termination(&mut self) -> bool {
+        let is_news = self.notice.note_signal();
+        if is_news {
+            self.tree.flood(&Note::Terminated);
+        }
+        is_news
+    }
+
+    fn end_notice(&mut self) {
+        if self.notice.release() {
+            self.pass_on(SIGTERM);
         }
     }
 

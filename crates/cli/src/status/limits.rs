@@ -53,6 +53,9 @@ pub const MOST_SAMPLES_OF_LOSSES: usize = 9;
 /// If this share of a node's losses is with one other node, either of the two may be at fault.
 pub const PARTNERS_SHARE_OF_LOSSES: f64 = 0.9;
 
+/// How often a node that is being drained is asked how that stands.
+pub const DRAIN_POLL: Duration = Duration::from_millis(100);
+
 /// The most lines in a section of the screen, and the most ranges in a list of ranks.
 pub const SHOWN_ROWS: usize = 4;
 pub const SHOWN_RANGES: usize = 4;

@@ -2,6 +2,7 @@
 
 mod activity;
 mod deadlock;
+pub mod drain;
 mod find;
 mod groups;
 mod limits;

@@ -37,7 +37,8 @@ pub struct JobConfig {
 }
 
 impl JobConfig {
-    pub(crate) fn spare_processes(&self) -> Range<Process> {
+    /// The processes that begin as spares, and the vacancies.
+    pub fn spare_processes(&self) -> Range<Process> {
         self.nodes.len() - self.spares..self.nodes.len()
     }
 }

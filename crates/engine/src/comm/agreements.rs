@@ -26,6 +26,8 @@ pub(crate) struct Agreements {
     pub last_digest: u32,
     /// The members that earlier decisions did without.
     pub excluded: RangeSet,
+    /// How many spares the next rebuild is to add after the last rank.
+    pub recruits: usize,
     /// Set while the next agreement waits for this member.
     pub awaited: Option<Lateness>,
     /// How many agreements have failed for this member's lateness, and have yet to be called here.

@@ -375,10 +375,10 @@ impl<'job> Communicator<'job> {
 
     /// A communicator of the same size, in which survivors keep their ranks and spares take the rest.
     pub fn rebuild(&self) -> Result<Self> {
-        self.create(Action::Rebuild)
+        self.rebuild_with_recruits(0)
     }
 
-    fn create(&self, action: Action) -> Result<Self> {
+    pub(super) fn create(&self, action: Action) -> Result<Self> {
         Ok(Self { job: self.job, raw: self.raw.adopt(self.raw.run(action)?).into() })
     }
 

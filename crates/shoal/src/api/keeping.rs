@@ -22,6 +22,27 @@ impl<'job> Communicator<'job> {
         Site { job_id: self.job_id(), machine, addresses: self.job.addresses.clone() }
     }
 
+    /// How many ranks the job has, without its spares.
+    pub fn working_ranks(&self) -> usize {
+        self.job.runtime.with(|engine| engine.config().spare_processes().start)
+    }
+
+    /// A [`rebuild`](Self::rebuild) that also adds so many spares after the last rank, unless a member is missing.
+    pub fn rebuild_with_recruits(&self, count: usize) -> crate::Result<Self> {
+        self.job.runtime.with(|engine| engine.want_recruits(self.raw.comm, count));
+        self.create(raw::Action::Rebuild)
+    }
+
+    /// Says whether this process has a rank. The job may finish without one that has none.
+    pub fn set_working(&self, is_working: bool) {
+        self.job.runtime.with(|engine| engine.set_working(is_working));
+    }
+
+    /// Ends this process alone, with status 0. That is no failure, but no member may be waiting for it.
+    pub fn retire(&self) -> ! {
+        self.job.runtime.retire()
+    }
+
     /// The error that a call would get for a member that has failed or is silent, or for this process's own exclusion.
     pub fn lost_member(&self, call: &str) -> Option<Failure> {
         let comm = self.raw.comm;

@@ -8,9 +8,11 @@ mod keeping;
 mod limits;
 mod scope;
 mod shipment;
+mod vitals;
 
 pub use self::communicator::{Agreement, Communicator};
 pub use self::data::{Data, InPlace, Input, Number, Received};
 pub use self::job::{Job, init};
 pub use self::scope::{Pending, Scope};
 pub use self::shipment::Shipment;
+pub use self::vitals::Vitals;

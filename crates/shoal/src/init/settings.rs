@@ -61,6 +61,8 @@ pub struct Settings {
     pub proving: Proving,
     /// `SHOAL_RACK`
     pub rack: Option<String>,
+    /// `SHOAL_REPLACE_SLOW_NODES`
+    pub replaces_slow_nodes: bool,
     /// `SHOAL_REPORT`
     pub report: Option<PathBuf>,
     /// `SHOAL_RESTARTS`
@@ -374,6 +376,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.rack = Some(name)),
     },
     Setting {
+        name: "SHOAL_REPLACE_SLOW_NODES",
+        takes: "on or off",
+        default: "on",
+        about: "Whether the resilient loop moves the ranks of a node that has turned slow to spares, or only warns. Rank 0's holds for all.",
+        apply: |settings, text| switch(text).map(|on| settings.replaces_slow_nodes = on),
+    },
+    Setting {
         name: "SHOAL_REPORT",
         takes: "the name of a file",
         default: "no report",
@@ -490,6 +499,7 @@ impl Default for Settings {
             program: None,
             proving: Proving::On,
             rack: None,
+            replaces_slow_nodes: true,
             report: None,
             restarts: 0,
             resume: Resume::Off,

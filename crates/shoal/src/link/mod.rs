@@ -4,6 +4,7 @@
 //! sends [requests](Request). With no keeper, every call here but [`fault`] and [`start_again`] is harmless.
 
 mod doom;
+pub mod moves;
 pub mod page;
 mod record;
 pub mod scratch;
@@ -66,6 +67,12 @@ pub enum Request {
     },
     /// [`start_again`].
     StartAgain(String),
+    /// [`moves::ready_spares`]. It gets a reply.
+    ReadySpares,
+    /// [`moves::plan`].
+    PlanMove(moves::Plan),
+    /// [`moves::settle`].
+    SettleMove,
 }
 
 struct Link {
@@ -149,6 +156,9 @@ pub fn is_fault(failure: &Failure) -> bool {
 pub fn enter_loop() {
     IS_RESTARTABLE.store(is_kept(), Relaxed);
     tell(&Request::EnterLoop);
+    if welcome().is_some_and(|it| !it.has_late_keeper) {
+        page::word(Word::IsMovable).store(1, Relaxed);
+    }
     crate::progress::ending::listen_if_codes_are_wanted();
 }
 

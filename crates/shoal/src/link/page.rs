@@ -12,7 +12,8 @@ use shoal_os::Region;
 
 use super::shelf;
 
-const NAME: &str = "link";
+/// What the page is called on the shelf.
+pub const NAME: &str = "link";
 const WORDS_BYTES: usize = 64;
 
 /// The words, as offsets. Each stands alone.
@@ -26,6 +27,12 @@ pub enum Word {
     Ending = 16,
     /// See [`is_asked_to_end`](super::is_asked_to_end).
     IsAskedToEnd = 24,
+    /// Until when a commit is to [move](super::moves) this rank elsewhere, in nanoseconds of the monotonic clock.
+    DrainUntil = 32,
+    /// Whether this keeper's rank [can be moved](super::moves::are_possible).
+    IsMovable = 40,
+    /// See [`has_way_back`](super::moves::has_way_back).
+    HasWayBack = 48,
 }
 
 /// The model ends because another rank has aborted.
@@ -48,6 +55,8 @@ pub struct Welcome {
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.
     pub has_restarts: bool,
+    /// Whether the program had begun when its keeper became one.
+    pub has_late_keeper: bool,
     /// `SHOAL_SPARES`, as the keeper has found it.
     pub spares: usize,
     /// What it has from the keepers' job.

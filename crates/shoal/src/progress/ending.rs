@@ -273,11 +273,14 @@ pub(crate) fn listen_if_codes_are_wanted() {
     }
 }
 
+/// `None` unless this process is in a job.
+pub(crate) fn with_engine<T>(work: impl FnOnce(&mut super::RealEngine) -> T) -> Option<T> {
+    Some(MEMBER.get()?.runtime.upgrade()?.with(work))
+}
+
 /// Revokes every communicator that this process shares with another.
 pub(crate) fn revoke_all() {
-    if let Some(runtime) = MEMBER.get().and_then(|member| member.runtime.upgrade()) {
-        runtime.with(|engine| engine.revoke_all());
-    }
+    with_engine(|engine| engine.revoke_all());
 }
 
 /// False once the program has asked for error codes, on any object.

@@ -182,6 +182,14 @@ impl Runtime {
         ending::leave(code)
     }
 
+    /// Ends this process alone and in good order, since the job has no more work for it.
+    pub(crate) fn retire(&self) -> ! {
+        let mut state = self.lock.enter();
+        state.engine.set_working(false);
+        state.await_receipt();
+        self.exit_left_out(0, true)
+    }
+
     /// Takes leave of the launcher if this process turns out to have been left out.
     pub(super) fn leave_launcher_if_left_out(&self) {
         if self.launcher.lock().is_ok_and(|launcher| launcher.is_some()) {

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use shoal_os::libfabric::SpinWatch;
 use shoal_os::{gate, life, process};
@@ -16,7 +17,7 @@ use shoal_os::{gate, life, process};
 use super::arena::DoubleBuffer;
 use super::block::{HolderBuffers, MessageQueue};
 use super::driver::{Driver, next_beat};
-use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
+use super::limits::{HEAP_BYTES, LEAST_PAUSE, STACK_BYTES, TIME_SLICE};
 use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
 
 /// What the thread and its handle share.
@@ -26,6 +27,8 @@ struct Shared {
     is_stopping: AtomicBool,
     /// Where each beat copies the process's own lease.
     lease_word: OnceLock<&'static AtomicU64>,
+    /// See [`HeartbeatThread::paused`].
+    paused_ns: AtomicU64,
     /// Rung when the view has changed, or a control message has come.
     view_event_fd: Arc<EventFd>,
 }
@@ -47,6 +50,7 @@ impl HeartbeatThread {
             local,
             is_stopping: AtomicBool::new(false),
             lease_word: OnceLock::new(),
+            paused_ns: AtomicU64::new(0),
             view_event_fd,
         });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
@@ -103,6 +107,11 @@ impl HeartbeatThread {
     /// From now on the node's agent [awaits leases](shoal_agent::Agent::set_awaits_leases).
     pub fn have_agent_await_leases(&self) {
         self.shared.control.files.block.set_awaits_leases();
+    }
+
+    /// For how long in all the process has missed its beats, and so has not run. Gaps of under a second do not count.
+    pub fn paused(&self) -> Duration {
+        Duration::from_nanos(self.shared.paused_ns.load(SeqCst))
     }
 
     /// The job's directory.
@@ -188,8 +197,12 @@ impl Shared {
         fail: fn(&str) -> !,
     ) -> io::Result<()> {
         let (block, mut rung) = (&self.control.files.block, [0; 2]);
-        let mut provider = SpinWatch::default();
+        let (mut provider, mut last_beat) = (SpinWatch::default(), Instant::now());
         let mut heartbeat = || {
+            let gap = std::mem::replace(&mut last_beat, Instant::now()).elapsed();
+            if gap >= LEAST_PAUSE {
+                self.paused_ns.fetch_add(gap.as_nanos() as u64, SeqCst);
+            }
             if provider.is_spinning() {
                 fail("libfabric's provider does not return from a call; set SHOAL_TRANSPORT=tcp");
             }

@@ -57,6 +57,9 @@ pub const TRAIN_WINDOW: Duration = Duration::from_secs(6);
 /// An emulated link holds a packet back only if its delay is at least this. The agent could not tell a shorter one.
 pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);
 
+/// A gap between two heartbeats counts as a pause from this length on. Waiting for a core hardly makes one.
+pub const LEAST_PAUSE: Duration = Duration::from_secs(1);
+
 /// The stack of the heartbeat thread.
 pub const STACK_BYTES: usize = 256 << 10;
 

@@ -51,6 +51,8 @@ pub enum Note {
     Extinct(bool),
     /// Flooded: the job has left these processes out.
     LeftOut(Vec<Range<Process>>),
+    /// Flooded: a launcher of keepers has had SIGTERM.
+    Terminated,
 }
 
 /// What came over a link: a note, or else its end.

@@ -212,7 +212,7 @@ impl<F: Fabric> Engine<F> {
     fn report_entry(&mut self, id: CommId) {
         let skipped_agree = self.skipped_agree_flag(id);
         let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
-        let Agreements { calls, number, excluded, .. } = &comm.agreements;
+        let Agreements { calls, number, excluded, recruits, .. } = &comm.agreements;
         let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let group = &comm.peer_table.group;
         let own_flags = if purpose.makes_comm() {
@@ -223,7 +223,7 @@ impl<F: Fabric> Engine<F> {
         let flags = flags_by_side(&comm.peer_table, own_flags);
         let participants = Participants {
             members: group.sorted_indices(&worker.everybody).without(excluded),
-            excluded: excluded.len(),
+            excluded: excluded.len() + if purpose == Purpose::Rebuild { *recruits } else { 0 },
             other_programs: if purpose == Purpose::Rebuild {
                 other_programs(worker, group)
             } else {
@@ -300,7 +300,7 @@ impl<F: Fabric> Engine<F> {
                 self.worker.requests.complete(request, Ok(outcome))
             }
             Ok(Outcome::Created(child)) => {
-                self.await_spares(request, child, decision.spares.clone(), made_at)
+                self.await_spares(request, child, self.taken_spares(child, decision), made_at)
             }
             result => self.worker.requests.complete(request, result),
         }
@@ -360,19 +360,34 @@ impl<F: Fabric> Engine<F> {
         if purpose == Purpose::Rebuild {
             check_programs(&worker.config, group, &missing, &spares)?;
         }
-        let group = successor(
+        let recruits = if purpose == Purpose::Rebuild { comm.agreements.recruits } else { 0 };
+        if recruits > 0 && spares.len() < missing.len() + recruits {
+            let reason =
+                format!("{} spares are wanted and {} are left", missing.len() + recruits, spares.len());
+            return Err(Error::new(ErrorKind::TooFewSpares, purpose.name(), &reason));
+        }
+        let mut group = successor(
             group,
             &missing,
             (purpose == Purpose::Rebuild).then_some(&spares),
             &worker.config.nodes,
         )
         .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
+        if recruits > 0 && missing.is_empty() {
+            let added = spares.iter().map(|&spare| spare..spare + 1);
+            group = Group::from_ranges(group.ranges(0..group.size()).chain(added), &worker.config.nodes);
+        }
         let child = self.found(Origin::agreement(key.comm.id, key.number).name(0), Arc::new(group), &[]);
-        self.welcome(child, &decision.spares);
+        self.welcome(child, &self.taken_spares(child, decision));
         let futility = self.comms[&key.comm.id].agreements.futility.inherited();
         self.with_comm(child, |child, _| child.agreements.futility = futility);
         self.note_recovery(key.comm.id);
         Ok(Outcome::Created(child))
+    }
+
+    /// A rebuild that has had to replace a member takes no [recruits](Self::want_recruits), though it has reserved them.
+    fn taken_spares(&self, child: CommId, decision: &Decision) -> RangeSet {
+        decision.spares.intersection(self.group(child).sorted_indices(&self.worker.everybody))
     }
 
     /// The program goes on without the members and the messages that `parent` has lost, so they do not fail finalizing.

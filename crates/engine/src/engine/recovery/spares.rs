@@ -196,6 +196,30 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl<F: Fabric> Engine<F> {
+    /// Has the rebuilds of `comm` add so many spares after its last rank, unless a member is missing. All members say the same.
+    pub fn want_recruits(&mut self, comm: CommId, count: usize) {
+        self.with_comm(comm, |comm, _| comm.agreements.recruits = count);
+    }
+
+    /// The idle spares that answer and run the last one's program, in the order in which a rebuild would take them.
+    pub fn ready_spares(&self) -> Vec<Process> {
+        let worker @ Worker { health: Health { view, summoned, .. }, config, .. } = &self.worker;
+        let spares: RangeSet = config.spare_processes().map(|spare| worker.sorted_index(spare)).collect();
+        let absent = view.silent.union(&view.failure_log.failed()).union(&worker.vacant(view).into());
+        let mut ready =
+            worker.processes(&spares.without(&absent).without(&view.failure_log.recruited).without(summoned));
+        ready.retain(|spare| !config.other_programs.iter().any(|run| run.contains(spare)));
+        ready
+    }
+
+    /// Says whether this process has work. Once it has had none, its end is no loss to the job, and while it has none, nobody waits for it.
+    pub fn set_working(&mut self, is_working: bool) {
+        let (me, report) = (self.worker.sorted_index(self.worker.config.me), &mut self.worker.health.report);
+        report.phase = if is_working { Phase::Working } else { Phase::Done };
+        report.recovered.add(&(!is_working).then_some(me).into_iter().collect());
+        self.worker.request_receipt();
+    }
+
     /// How many more nodes may join and bring spares for `comm`. None can if it has lost a rank of another program,
     /// or if the job has no timeouts and so holds no votes.
     pub fn vacancies(&self, comm: CommId) -> usize {

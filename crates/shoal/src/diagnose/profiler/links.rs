@@ -1,4 +1,4 @@
-//! Timing the links for the report, once the program is done with them.
+//! Timing the links while the program does not use them.
 
 use std::time::Instant;
 

@@ -5,7 +5,7 @@
 
 mod gather;
 mod limits;
-mod links;
+pub(crate) mod links;
 mod profile;
 
 use std::fs::File;

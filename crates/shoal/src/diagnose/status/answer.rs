@@ -1,16 +1,19 @@
 //! Answering the owner. The node's agent does so from the recorder's slots, and passes on what only an engine knows.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_wire::Process;
 
 use super::limits::{LISTED_COMMS, LISTED_MESSAGES, PAGE_PROCESSES, RECENTLY};
-use super::{Answer, CommId, ControlMessage, Health, Mark, Query, Question, Sighting, Waits};
+use super::{Answer, CommId, ControlMessage, Drain, Health, Mark, Query, Question, Sighting, Waits};
 use crate::control::{ControlQueues, Driver};
 use crate::diagnose::CallSite;
 use crate::diagnose::messages::{Delivery, deliveries, encode};
 use crate::diagnose::recorder::{CallKind, History, Record, Slot};
+use crate::link::page::{Word, word};
+use crate::link::{self, moves};
 use crate::progress::RealEngine;
 
 /// The agent's part. `slots` are those of the node's `residents`.
@@ -119,6 +122,20 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
         Query::Senders => Answer::Group(senders(engine).unwrap_or_default()),
         Query::Outlives(signal) => Answer::Outlives(shoal_program::exit::is_outlived(signal)),
         Query::Group(comm) => Answer::Group(members(engine, comm)),
+        Query::Drain(time) => Answer::Drain(drain(engine, time)),
+    }
+}
+
+fn drain(engine: &RealEngine, time: Option<Duration>) -> Drain {
+    let (config, is_keeper) = (engine.config(), link::is_keeper());
+    time.into_iter().filter(|_| is_keeper).for_each(moves::ask_to_drain);
+    let host = &config.node_names[config.nodes.at(config.me)];
+    let elsewhere = moves::spares_of(engine).into_iter().filter(|(name, _)| **name != **host);
+    Drain {
+        is_idle: engine.world().is_none(),
+        is_movable: is_keeper && moves::are_possible() && word(Word::IsAskedToEnd).load(Relaxed) == 0,
+        is_asked: is_keeper && moves::is_asked_to_drain(),
+        spares_elsewhere: elsewhere.map(|(_, count)| count).sum(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a job's owner may ask of it while it runs. `shoal status` does the asking.
 //!
 //! The owner reads a [`JobOverview`] of the job from any one process, which the kernel allows nobody else. It holds a key
-//! that is good for questions and for suspending timeouts. A question is one datagram to a node's agent, and its answer is
+//! that is good for questions, for suspending timeouts and for draining a node. A question is one datagram to a node's agent, and its answer is
 //! another. Answering changes nothing that the program can see, so a question may be lost, repeated or late.
 
 mod answer;
@@ -82,6 +82,8 @@ pub enum Query {
     Senders,
     /// Does your program handle or ignore this signal? An idle spare does not answer.
     Outlives(i32),
+    /// Are you, a keeper, being drained? With a time, first [ask](crate::link::moves::ask_to_drain) for that.
+    Drain(Option<std::time::Duration>),
 }
 
 /// The answer to a [`Question`].
@@ -104,6 +106,21 @@ pub enum Answer {
     Suspension(std::time::Duration),
     /// Whether the program handles or ignores the signal.
     Outlives(bool),
+    /// How a keeper's drain stands.
+    Drain(Drain),
+}
+
+/// How a keeper's drain stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Drain {
+    /// Whether it is a spare that has never had a rank.
+    pub is_idle: bool,
+    /// Whether its rank [can be moved](crate::link::moves::are_possible), and the job has not been asked to end.
+    pub is_movable: bool,
+    /// Whether the request stands.
+    pub is_asked: bool,
+    /// How many spares other hosts have.
+    pub spares_elsewhere: usize,
 }
 
 /// What a call waits for.

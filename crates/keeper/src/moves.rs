@@ -1,0 +1,264 @@
+//! Giving ranks to other keepers though nothing has failed. docs/design/moves.md has the protocol.
+//!
+//! ```text
+//! the keepers  0 1 2 3        recruit  0 1 2 3 a b        exchange  0 1 a b        2 and 3 wait in reserve, until the
+//!                                           '-'-->'-'                              move is settled or they are called back
+//! ```
+//!
+//! Nobody gives anything up before a vote has shown that all have what they need. So a move that meets a fault has not happened.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shoal::link::moves::{self, Plan};
+use shoal::link::page::{Word, word};
+use shoal::progress::report;
+use shoal::{Communicator, FailureKind, Rank};
+
+use crate::handover::{self, Entries};
+use crate::limits::RESERVE_POLL;
+use crate::passes::Keeper;
+use crate::reason::{Kind, Reason};
+use crate::votes::Voter;
+use crate::{Error, Hooks, Result, sharing, signals};
+
+/// A move that has been made.
+pub struct Move<'job> {
+    /// The keepers from before it, and their recruits. Revoking it calls the reserve back.
+    all: Communicator<'job>,
+    /// The same. Revoking it lets the reserve end.
+    farewell: Communicator<'job>,
+    /// Whether this keeper has got its rank by it.
+    has_arrived: bool,
+    is_open: bool,
+}
+
+impl Move<'_> {
+    /// Whether it may yet be undone.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+}
+
+/// What a keeper does in an exchange.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Part {
+    Keeps(Rank),
+    Leaves(Rank),
+    /// It takes the given rank, or any.
+    Takes(Option<Rank>),
+}
+
+/// What an exchange brings a keeper.
+struct Prospect<'job> {
+    /// `None` if it has no rank.
+    comm: Option<Communicator<'job>>,
+    farewell: Communicator<'job>,
+    /// For the rank that it takes.
+    entries: Option<Entries>,
+}
+
+impl<'job> Keeper<'job> {
+    /// All keepers call it. Returns whether they have the communicator of the next pass. Otherwise nothing has changed.
+    pub fn carry_out(&mut self, plan: Plan) -> shoal::Result<bool> {
+        let (rank, voter) = (self.comm.rank(), Voter { comm: &self.comm, hooks: self.hooks });
+        let (all, is_leaving) = match plan {
+            Plan::Away { recruits, is_leaving } => {
+                let recruit = || voter.through_outages(|| voter.comm.rebuild_with_recruits(recruits));
+                (self.post.during(None, recruit), is_leaving)
+            }
+            Plan::Back => {
+                let last = self.last_move.as_mut().expect("the vote has shown a way back");
+                (last.is_open, self.cause) = (false, self.cause.take().map(blame_new_place));
+                word(Word::HasWayBack).store(0, Relaxed);
+                last.all.revoke();
+                (self.post.during(None, || gather_again(&last.all, self.hooks)), last.has_arrived)
+            }
+        };
+        let all = match all {
+            Ok(all) if all.size() > self.comm.size() || plan == Plan::Back => all,
+            // A member was missing, so this is an ordinary rebuild. The ranks try again at their next commit.
+            Ok(rebuilt) => {
+                self.comm = rebuilt;
+                self.explain_no_move("a keeper was lost");
+                return Ok(true);
+            }
+            Err(shoal::Error::Failure(it))
+                if matches!(it.kind, FailureKind::TooFewSpares | FailureKind::BrokenLink) =>
+            {
+                self.give_up_move(&it.to_string());
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        };
+        let part = if is_leaving { Part::Leaves(rank) } else { Part::Keeps(rank) };
+        match self.exchange(all, part, plan != Plan::Back)? {
+            Ok(()) => Ok(true),
+            Err(why) => {
+                self.give_up_move(&why);
+                Ok(false)
+            }
+        }
+    }
+
+    /// For a spare that a move has recruited. It returns only if that has brought it a rank.
+    pub fn arrive(&mut self) {
+        if !matches!(self.exchange(self.comm.clone(), Part::Takes(None), true), Ok(Ok(()))) {
+            self.comm.retire()
+        }
+    }
+
+    fn give_up_move(&mut self, why: &str) {
+        moves::ask_to_drain(Duration::ZERO);
+        self.explain_no_move(why);
+    }
+
+    fn explain_no_move(&mut self, why: &str) {
+        self.cause = Some(Reason::new(Kind::Purpose, format!("with no rank moved, since {why}")));
+    }
+
+    /// All members of `all` call it. It returns on those that have a rank afterwards, or on all with the reason why it has failed.
+    fn exchange(
+        &mut self,
+        all: Communicator<'job>,
+        part: Part,
+        is_reversible: bool,
+    ) -> shoal::Result<std::result::Result<(), String>> {
+        let hooks = self.hooks;
+        let prospect = self.post.during(None, || prepare(&all, part, hooks).inspect_err(|_| all.revoke()));
+        let (failures, loss) =
+            self.post.during(None, || Voter { comm: &all, hooks }.any(prospect.is_err().into()))?;
+        let Prospect { comm, farewell, entries } = match (prospect, loss) {
+            (Ok(prospect), None) if failures == 0 => prospect,
+            (_, Some(loss)) => return Ok(Err(loss.to_string())),
+            (Err(error), _) => return Ok(Err(error.to_string())),
+            _ => return Ok(Err("another keeper could not do its part".into())),
+        };
+        self.close_way_back();
+        let has_arrived = entries.is_some();
+        if (has_arrived || comm.is_none())
+            && let Err(cause) = handover::replace_shelf(entries.unwrap_or_default())
+        {
+            self.post.refuse(Error::from(cause).to_string());
+        }
+        let made = Move { all, farewell, has_arrived, is_open: is_reversible };
+        match (comm, part) {
+            (Some(comm), _) => {
+                word(Word::HasWayBack).store(is_reversible.into(), Relaxed);
+                (self.comm, self.last_move) = (comm, Some(made));
+            }
+            (None, Part::Leaves(rank)) if is_reversible => self.wait_in_reserve(made, rank),
+            (None, _) => self.comm.retire(),
+        }
+        Ok(Ok(()))
+    }
+
+    /// For a keeper whose `rank` has moved away. It returns only if that has come back.
+    fn wait_in_reserve(&mut self, made: Move<'job>, rank: Rank) {
+        self.comm.set_working(false);
+        self.cause = None;
+        while !made.all.is_revoked() {
+            if made.farewell.is_revoked()
+                || made.all.lost_member("the move").is_some()
+                || signals::open_request().is_some()
+            {
+                self.comm.retire()
+            }
+            self.post.step(Some(Instant::now() + RESERVE_POLL));
+        }
+        self.comm.set_working(true);
+        let all = self.post.during(None, || gather_again(&made.all, self.hooks));
+        if !matches!(all.and_then(|all| self.exchange(all, Part::Takes(Some(rank)), false)), Ok(Ok(()))) {
+            self.comm.retire()
+        }
+        if moves::is_asked_to_drain() {
+            moves::ask_to_drain(Duration::ZERO);
+            report(&format!("rank {rank} is back on node {}, which is not drained", self.comm.node_name()));
+        }
+    }
+
+    /// Lets the keepers in reserve end.
+    pub fn close_way_back(&mut self) {
+        word(Word::HasWayBack).store(0, Relaxed);
+        if let Some(last) = self.last_move.as_mut().filter(|it| it.is_open) {
+            last.is_open = false;
+            last.farewell.revoke();
+        }
+    }
+}
+
+/// The job goes on, so a failure that has led back is no longer final.
+fn blame_new_place(reason: Reason) -> Reason {
+    match reason.kind {
+        Kind::Purpose => reason,
+        _ => Reason::new(Kind::Purpose, "back on the old node, since the model has failed on the new one"),
+    }
+}
+
+/// The survivors of a move that is to be undone.
+fn gather_again<'job>(all: &Communicator<'job>, hooks: Hooks) -> shoal::Result<Communicator<'job>> {
+    Voter { comm: all, hooks }.through_outages(|| all.shrink())
+}
+
+/// Does all of an exchange that can fail, and changes nothing.
+fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<Prospect<'job>> {
+    let own = (!matches!(part, Part::Keeps(_))).then(|| (part, all.node_name().to_owned()));
+    let movers = sharing::gather(all, own.as_ref())?;
+    let keeping = all.size() - movers.len();
+    let Some(pairs) = pair_off(&movers).filter(|pairs| keeping + pairs.len() == all.working_ranks()) else {
+        return Err(Error::Final("too few keepers are left to take the ranks".into()));
+    };
+    let (mut rank, mut entries) = (if let Part::Keeps(rank) = part { Some(rank) } else { None }, None);
+    for Pair { rank: moved, from, to } in pairs {
+        if from == all.rank() {
+            handover::send(all, to, hooks)?;
+        } else if to == all.rank() {
+            (rank, entries) = (Some(moved), Some(handover::receive(all, from)?));
+        }
+    }
+    let comm = all.split(rank.map(|_| 0), rank.unwrap_or(0) as i64)?;
+    Ok(Prospect { comm, farewell: all.duplicate()?, entries })
+}
+
+/// The model's `rank` goes from one member of an exchange to another.
+#[derive(Debug, PartialEq, Eq)]
+struct Pair {
+    rank: Rank,
+    from: Rank,
+    to: Rank,
+}
+
+/// Finds a taker for each rank that leaves. A recruit on a host that is being left gets none.
+fn pair_off(movers: &[(Rank, (Part, String))]) -> Option<Vec<Pair>> {
+    let leavers = movers.iter().filter_map(|(from, (part, host))| match part {
+        Part::Leaves(rank) => Some((*rank, *from, host)),
+        _ => None,
+    });
+    let is_left = |host: &String| leavers.clone().any(|(.., left)| left == host);
+    let mut recruits = movers.iter().filter(|(_, (part, host))| *part == Part::Takes(None) && !is_left(host));
+    let pair = |(rank, from, _)| {
+        let returning = movers.iter().find(|(_, (part, _))| *part == Part::Takes(Some(rank)));
+        Some(Pair { rank, from, to: returning.or_else(|| recruits.next())?.0 })
+    };
+    leavers.clone().map(pair).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pairs(movers: &[(Part, &str)]) -> Option<Vec<[Rank; 3]>> {
+        let movers = Vec::from_iter(movers.iter().map(|&(part, host)| (part, host.to_owned())).enumerate());
+        Some(pair_off(&movers)?.into_iter().map(|it| [it.rank, it.from, it.to]).collect())
+    }
+
+    #[test]
+    fn a_rank_goes_to_a_recruit_on_another_host_or_back_to_its_own_keeper() {
+        let (one, other, any) = ((Part::Leaves(4), "a"), (Part::Leaves(5), "a"), Part::Takes(None));
+        assert_eq!(pairs(&[one, other, (any, "a"), (any, "b"), (any, "c")]).unwrap(), [[4, 0, 3], [5, 1, 4]]);
+        assert_eq!(pairs(&[one, other, (any, "a"), (any, "b")]), None);
+        let back = [(Part::Takes(Some(5)), "b"), (Part::Takes(Some(4)), "b"), one, other];
+        assert_eq!(pairs(&back).unwrap(), [[4, 2, 1], [5, 3, 0]]);
+    }
+}
