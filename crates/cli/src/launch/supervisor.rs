@@ -710,7 +710,9 @@ impl<'job> Supervisor<'job> {
 
     fn release(&mut self, news: Pairs) {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
-        self.has_keepers = news.iter().any(|(key, value)| key == STARTED_KEY && value == KEEPERS);
+        if ends_startup {
+            self.has_keepers = news.iter().any(|(key, value)| key == STARTED_KEY && value == KEEPERS);
+        }
         let awaits_models = self.job.has_workers_here() && self.has_keepers;
         self.is_shoals |= news.iter().any(|(key, _)| key.starts_with("shoal-"));
         self.barrier = Barrier::default();
