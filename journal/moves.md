@@ -1,0 +1,32 @@
+# Moving from a node that limps
+
+## The problem
+
+A node that dies was outlived, but not one that limps. In a forecast on emulated hosts, a node that computed three times as long doubled every step for good, and a link at a tenth of its rate cost 5.4 times, beside idle spares.
+SIGTERM to one node's launcher was taken for a crash, and repeated the steps since the last commit. [The design](../docs/design/moves.md) says what was built.
+
+## How ranks leave
+
+| Way | Verdict |
+|---|---|
+| Have the node withdraw, and rebuild as after a loss | Its images then have one holder until they are copied again, so one real fault could take a confirmed checkpoint. And there is no way back |
+| Keep the old models suspended until the new pass has proved itself | The only way that would spare a model with forgotten state its error. But every rank would need its memory twice, and two passes would share one set of output files. Not built |
+| Keep the old keepers in the keepers' communicator, with no rank | Every fence and vote would wait for the node that keeps pausing |
+| **Recruit spares into a larger communicator, copy the shelves, vote, and split** | Chosen. The engine needed only a count of extra spares in a rebuild, and the agents nothing |
+
+The pass ends two steps after the commit, and not in it. A fresh pass needs a record to be held to, and what a model does just after a commit, such as writing a record, would otherwise never be done.
+
+## What counts as limping
+
+The judge is a function of figures that all ranks share, and reads no clock, so its tests need none.
+
+- **Only a change counts.** A node that computes longest from the start cannot be told from one with more work, and most real models have one. So the job must have slowed against its own median, and the node's lead must have grown.
+- **Two windows at least.** One long stall, as for output, fills a window of any length.
+- **Links are judged by the agents' pings and by counted losses,** as `shoal status` does. A timed transfer between ranks would measure the wait for cores as well.
+- **Where all nodes share one kernel,** as in tests, a rank's wait for a core is not counted as computing.
+- **A pause is a gap of a second between heartbeats.** A rank cannot tell a pause inside a call from waiting for a peer.
+
+## What stands in the way
+
+- A keeper that a move has left over exits. It cannot be a spare again, since the failure log only ever grows. So a move in vain costs a node's worth of spares, which is why they are bounded.
+- A move waits for a commit. A model that commits every ten minutes limps for up to twenty.
