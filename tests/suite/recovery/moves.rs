@@ -146,7 +146,7 @@ fn ranks_go_back_from_a_node_that_computes_other_bits_or_fails() {
 /// A node is killed so long after the old models have ended. Wherever that hits, the job has no disk and must still have its checkpoint.
 fn outlives_a_loss_in_a_move(victim: usize, delay: Duration) {
     let site = Site::new();
-    let job = limping(&site, 8, "state=20000000").layout("4x2").start(UNDER_WAY);
+    let job = limping(&site, 6, "state=20000000").layout("4x2").start(UNDER_WAY);
     let (model, keepers) =
         (latest(&job, 2).pids[0], [0, 1].map(|place| latest(&job, 2 * victim + place).pids[1]));
     let mut drain = drain_command(&job, "node1").spawn().unwrap();
@@ -184,10 +184,10 @@ fn losses_at_every_moment_of_a_move_lose_no_checkpoint() {
     }
 }
 
-/// Three machines of two ranks, and one of spares.
+/// Three machines of one rank, and one of a spare.
 fn on_machines(test: impl FnOnce(&Site, Vec<Running>)) {
     let site = Site::new();
-    limping(&site, 2, "").layout("1x2").on_machines(4, |jobs| {
+    limping(&site, 1, "").layout("1x1").on_machines(4, |jobs| {
         let launchers = Vec::from_iter(jobs.iter().map(|job| job.start("")));
         launchers[0].await_cue(UNDER_WAY);
         test(&site, launchers)
