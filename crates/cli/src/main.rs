@@ -9,6 +9,7 @@ mod doctor;
 mod explain;
 mod joining;
 mod launch;
+mod mpich;
 mod mpiexec;
 mod outputs;
 mod print;
@@ -43,6 +44,7 @@ enum Command {
     Drain(status::drain::Options),
     Explain(explain::Options),
     Bench(bench::Options),
+    Mpich(mpich::Options),
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
     Proxy,
@@ -99,6 +101,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Drain(options) => status::drain::drain(&options),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
+        Command::Mpich(options) => mpich::run(options),
         Command::Proxy => launch::serve_as_proxy().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
         Command::Witness { detach: true, .. } => Ok(node_monitor::detach().map(|()| 0)?),
