@@ -3,6 +3,7 @@
 //! The signal is held back while the node is [drained](crate::status::drain). It is passed on as any other if that is not
 //! possible, or if another launcher has had one too, since it is then meant for the job.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,12 +21,19 @@ pub struct Notice {
     is_held: Arc<AtomicBool>,
     /// When this launcher or another last had SIGTERM.
     last_signal: Option<Instant>,
+    /// When word of one was last sent on each link of the tree.
+    told_at: BTreeMap<usize, Instant>,
 }
 
 impl Notice {
     /// For SIGTERM to any launcher. Returns whether it is the first lately.
     pub fn note_signal(&mut self) -> bool {
         self.last_signal.replace(Instant::now()).is_none_or(|time| time.elapsed() > NOTICE_TIME)
+    }
+
+    /// Whether to send word of it on `link`. Once each way tells every launcher whether any other has had one.
+    pub fn is_news_on(&mut self, link: usize) -> bool {
+        self.told_at.insert(link, Instant::now()).is_none_or(|time| time.elapsed() > NOTICE_TIME)
     }
 
     /// Returns whether the signal is held. [`Event::NoticeOver`] then follows.

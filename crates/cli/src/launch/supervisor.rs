@@ -602,7 +602,7 @@ impl<'job> Supervisor<'job> {
             Note::Extinct(is_extinct) => self.extinction.hear(link, is_extinct, Instant::now()),
             Note::Pong => self.survivors.hear(link),
             Note::Terminated => {
-                self.spread_termination();
+                self.spread_termination(Some(link));
                 self.end_notice();
             }
             // The rest no longer matters to ranks that have ended.
@@ -890,7 +890,7 @@ impl<'job> Supervisor<'job> {
     fn take_signal(&mut self, signal: i32) {
         let is_notice = signal == SIGTERM
             && self.has_keepers
-            && self.spread_termination()
+            && self.spread_termination(None)
             && self.job.has_other_machines
             && self.job.site.own.len() == 1
             && self.request_to_end.is_none()
@@ -905,13 +905,14 @@ impl<'job> Supervisor<'job> {
         self.pass_on(signal);
     }
 
-    /// Tells the other launchers that one has had SIGTERM, if that is news. Returns whether it is.
-    fn spread_termination(&mut self) -> bool {
-        let is_news = self.notice.note_signal();
-        if is_news {
-            self.tree.flood(&Note::Terminated);
+    /// Tells the other launchers that this one has had SIGTERM, or one beyond the link `source`. Returns whether that is the first lately.
+    fn spread_termination(&mut self, source: Option<usize>) -> bool {
+        for link in (0..self.tree.links()).filter(|&link| Some(link) != source) {
+            if self.notice.is_news_on(link) {
+                self.tree.send_on(link, &Note::Terminated);
+            }
         }
-        is_news
+        self.notice.note_signal()
     }
 
     fn end_notice(&mut self) {

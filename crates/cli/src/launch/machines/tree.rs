@@ -51,7 +51,7 @@ pub enum Note {
     Extinct(bool),
     /// Flooded: the job has left these processes out.
     LeftOut(Vec<Range<Process>>),
-    /// Flooded: a launcher of keepers has had SIGTERM.
+    /// Passed on: a launcher of keepers on the sender's side of the link has had SIGTERM.
     Terminated,
 }
 
