@@ -41,6 +41,8 @@ pub struct Settings {
     pub gate: bool,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
+    /// `SHOAL_HOST_VARIABLES`
+    pub host_variables: Vec<String>,
     /// `SHOAL_JOIN`
     pub join: Join,
     /// `SHOAL_JOIN_DIR`
@@ -61,6 +63,8 @@ pub struct Settings {
     pub proving: Proving,
     /// `SHOAL_RACK`
     pub rack: Option<String>,
+    /// `SHOAL_REPLACE_SLOW_NODES`
+    pub replaces_slow_nodes: bool,
     /// `SHOAL_REPORT`
     pub report: Option<PathBuf>,
     /// `SHOAL_RESTARTS`
@@ -287,6 +291,18 @@ pub const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "SHOAL_HOST_VARIABLES",
+        takes: "a list of names such as SCRATCH,SITE_*",
+        default: "those of launchers, `HOST`, `NODE`, `TMPDIR` and their like",
+        about: "More variables that describe a host. A spare under a keeper keeps its own, and gets all others from the lost rank.",
+        apply: |settings, text| {
+            settings.host_variables = text.split(',').map(String::from).collect();
+            let is_name =
+                |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+            settings.host_variables.iter().all(|it| is_name(it.strip_suffix('*').unwrap_or(it))).then_some(())
+        },
+    },
+    Setting {
         name: "SHOAL_JOB_START",
         takes: "seconds since 1970",
         default: "unknown",
@@ -367,6 +383,13 @@ pub const SETTINGS: &[Setting] = &[
         default: "the node's switches in Slurm's topology, or else unknown",
         about: "The rack of this node. The copy of a checkpoint is kept in another. Give it to every process or to none.",
         apply: |settings, text| name(text).map(|name| settings.rack = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_REPLACE_SLOW_NODES",
+        takes: "on or off",
+        default: "on",
+        about: "Whether the resilient loop moves the ranks of a node that has turned slow to spares, or only warns. Rank 0's holds for all.",
+        apply: |settings, text| switch(text).map(|on| settings.replaces_slow_nodes = on),
     },
     Setting {
         name: "SHOAL_REPORT",
@@ -475,6 +498,7 @@ impl Default for Settings {
             excused: None,
             gate: false,
             handover: None,
+            host_variables: Vec::new(),
             join: Join::Off,
             join_directory: None,
             machine: Given::default(),
@@ -485,6 +509,7 @@ impl Default for Settings {
             program: None,
             proving: Proving::On,
             rack: None,
+            replaces_slow_nodes: true,
             report: None,
             restarts: 0,
             resume: Resume::Off,
