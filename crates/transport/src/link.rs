@@ -252,7 +252,7 @@ pub trait Link {
     fn poll_at(&mut self, _now: Duration, ready: &mut Vec<Token>) {
         self.poll(ready);
     }
-    /// Whether each poll makes a system call.
+    /// Whether each poll, and each write, makes a system call.
     fn polls_in_kernel(&self) -> bool {
         true
     }

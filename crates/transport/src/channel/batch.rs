@@ -144,6 +144,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// [`send_held`](Self::send_held) or a [`gather`](Self::gather), for which the alarm rings after [`HOLD_TIME`].
     #[inline]
     pub fn send_soon(&mut self, route: Route, header: &Header, payload: Span) {
+        // An adapter takes fifty frames in the time that the alarm would cost.
+        if !self.cx.link.polls_in_kernel() {
+            return self.send(route, header, payload);
+        }
         let now = self.cx.clock.now();
         let burst = &mut self.batches.burst;
         burst.go_on(now);
