@@ -33,11 +33,10 @@ misses the aim of 1.5 for a blocking transpose. So the coder is Shoal's own, in 
 | A group's low bytes, and then its high bits in one word | Bit planes have the same size, but are quick only with GFNI. This form needs only shifts and unaligned stores, so one format serves every processor |
 | The edges of the runs of zeroes, in two levels | A prototype with a bit for each word had 1.71 on `ocean`, against 1.73 |
 | Widths before the groups | The decoder checks all lengths once, and no load waits for the one before |
-| Each block is copied to private memory and summed there | The checksum is of the very bytes that were coded, scattered buffers need no path of their own, and nobody can change a code after its check. The prototype does neither: it had 5.1 and 6.5 GB/s where this had 4.5 and 6.5, in separate runs |
+| Each block is copied to private memory and summed there | The checksum is of the very bytes that were coded, scattered buffers need no path of their own, and nobody can change a code after its check. The prototype does neither: it had 5.1 and 6.5 GB/s |
 
 The same file gave 4.5 and 6.5 GB/s with AVX-512, 3.1 and 4.4 with AVX2, and 2.9 and 4.1 in portable Rust, which is what aarch64 runs. It was not run on one.
-Portable Rust that was merely compiled for AVX-512 had 2.1 and 3.5. The compiler did not vectorise the differences over `windows()`, and writing those out gained a third.
-A third of the time to compress is the read from cold memory.
+Portable Rust that was merely compiled for AVX-512 had 2.1 to 2.6, and 3.5 to 4.3. The compiler did not vectorise the differences over `windows()`, and writing those out gained a third.
 
 ## Where it sits
 
@@ -57,6 +56,29 @@ A transpose counts half of a node's cores, since they have the sockets to serve 
 Sixteen samples of 96 bytes predict the saving. Start-up measures the links before compression is on.
 
 **A wrong guess:** the first build sent 1.42 times fewer bytes where the coder alone gave 1.73. Slabs were cut at any byte, so most began in the middle of a double. They are now cut between words.
+
+## What it gains
+
+Emulated with `testbed --tuned` on a quiet machine of 32 cores, in ms, three runs each in turn. Links have 2.5 Gbit/s unless direct. `ocean` has 30% land and shrinks 1.73 times, **where real spectra would shrink 1.1 times.**
+The best peer is the quickest of Intel MPI, Open MPI and MPICH on UCX in each round.
+
+| | Before | Compressed | Best peer | Speed over it, by medians | Aim |
+|---|---|---|---|--:|--:|
+| 6x4, blocking columns of `ocean` | 273, 273, 273 | **159, 159, 159** | 278, 279, 281 | 1.02 to **1.75** | 1.5 |
+| 6x4 with priorities, a leg with 40 MiB of `ocean` | 625, 597, 597 | **522, 514, 506** | 904, 888, 865 | 1.49 to **1.73** | 2.0 |
+| The same with 24 MiB of noise | 494, 450, 468 | 448, 450, 416 | | | |
+| 4x8 direct, columns of `ocean` | 27.6, 28.8, 28.6 | 28.5, 28.7, 27.8 | | | |
+
+Noise and fast links lose nothing that these runs can show. The blocking transpose is within 1% of the link's time for its compressed bytes.
+
+**The leg misses its aim,** and the link is no longer the cause: the compressed transpose needs about 265 ms of it, and the steps alone take 350. A step beside the transpose takes 855 us against 590 alone.
+With noise of about the same size on the wire it takes 780, and that leg would only just meet the aim. The coding is some 18 ms of each rank's time in a leg, by the rates above, and a step waits for whichever rank is doing it.
+These runs had the pacer that predicts each wait. Next to try: code the next frame ahead, while the rank has nothing else to do, and expand straight into the output, which saves a pass in the cache.
+
+## Checks
+
+All paths must make the same code and restore any bytes, in property tests. `fuzz/targets/compression.rs` ran 12.6 million inputs in ten minutes, on the AVX-512 path, and found nothing.
+1,500 mixed seeds of faults passed. The code passes the compiler's checks for aarch64.
 
 ## What it does to benchmarks and tests
 

@@ -1,7 +1,7 @@
 # Fewer passes, and huge pages
 
 **Problem.** Where the cores set the pace, blocking transposes in rows and columns on 4x4 had 0.7 to 0.9 of the best peer's speed. The aim was 1.1.
-All figures are measured on 16 virtual cores (Zen 5) of a machine whose other cores were overloaded, with 24 MiB a rank. Runs differ by a tenth and more.
+Unless a table says otherwise, figures are measured on 16 virtual cores (Zen 5) of a machine whose other cores were overloaded, with 24 MiB a rank. Runs differ by a tenth and more.
 
 ## The passes over memory
 
@@ -28,12 +28,12 @@ Four groups of four processes, in ms: the least and the median of 7 calls.
 | | Small pages | Huge input | Both huge |
 |---|---|---|---|
 | `process_vm_readv` straight to the output | 11.2, 11.3 | 8.8, 9.6 | 8.5, 8.9 |
-| To a warm buffer, and streamed by 16 bytes: Shoal before | 10.6, 11.0 | 7.6, 8.5 | 7.2, 8.1 |
-| **The same by 64 bytes, with a prefetch** | 8.9, 10.6 | 7.4, 8.4 | 6.9, 7.6 |
+| To a warm buffer, and streamed by 16 bytes, as Shoal does | 10.6, 11.0 | 7.6, 8.5 | 7.2, 8.1 |
+| The same by 64 bytes | 8.9, 10.6 | 7.4, 8.4 | 6.9, 7.6 |
 | Two copies through a ring | 18.4, 19.5 | 15.8, 17.6 | 16.1, 19.8 |
 | The limit: each process streams its own memory | 6.5, 7.0 | 5.4, 5.9 | 5.3, 6.2 |
 
-Whole lines gain about 4%, and are in the library where there is AVX-512. Taking the peers and the rank's own block in turns changed nothing that could be told from noise, and nor did pieces of 64 to 512 KiB.
+Whole lines seemed to gain 4% here. In the library, on a quiet machine, they gained nothing and may have lost (see below), so they are only in [whole-lines.patch](whole-lines.patch). Taking the peers and the rank's own block in turns changed nothing that could be told from noise, and nor did pieces of 64 to 512 KiB.
 What is left is the pinning of the input's small pages.
 
 ## What huge pages cost
@@ -51,10 +51,37 @@ So moving an input takes as long as ten transposes, and repays that after about 
 
 | Design | Verdict |
 |---|---|
-| Move a buffer when it first comes again | An earlier build, whose code was not kept, did so. It met the aim in the median of nine calls, and lost the run as a whole to one stall of 110 to 250 ms |
+| Move a buffer when it first comes again | An earlier build, whose code was not kept, did so. With other changes it met the aim on 4x4 in the median of nine calls, and lost the run as a whole to one stall of 110 to 250 ms |
 | `MADV_HUGEPAGE`, and leave the moving to `khugepaged` | No stall of the caller's, but it moves 1.6 MB a second on a node, so 64 ranks wait an hour. Meanwhile each node is interrupted at its own times, and every step waits for the slowest of 512. Not run |
 | `MADV_HUGEPAGE` on an output that is untouched | It would save the first call 25 ms. But it splits the program's mapping, and `mremap` refuses a range that spans two. Not built |
 | Pay for the input with what a fresh output saves | With 16 at once the last row above saves nothing |
 | **One turn of 5 ms, or one page, for each GiB of buffers** | Chosen. A run of 20 such calls takes no turn. Ranks count the same bytes, so they stall in the same call |
 
 [huge_pages.rs](../crates/os/src/huge_pages.rs) has the rule. It needs Linux 6.1, and does nothing where huge pages are set to `never`.
+
+## What the turns gain
+
+Rows on 4x4, 600 calls on the same buffers, emulated with `testbed --tuned --direct`. Each figure is the mean of a hundred calls in ms, stalls included. It is one run of each, on the busy machine.
+The second is a draft build, which also streamed whole lines.
+
+| Calls | 1 to 100 | to 200 | to 300 | to 400 | to 500 | to 600 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 12.2 | 11.9 | 11.7 | 11.9 | 11.5 | 11.4 |
+| With turns | 12.4 | 12.0 | 9.5 | 10.1 | 10.4 | 9.2 |
+
+So the first 200 calls lose 1 or 2%, and later ones gain 10 to 19%.
+
+## Short runs miss the aims
+
+Emulated with `--direct` on a quiet machine of 32 cores, in ms, three runs each in turn. These runs are too short for a turn, so the second column shows whole lines alone.
+The best peer is the quickest of Intel MPI, Open MPI and MPICH on UCX in each round.
+
+| | Before, and now | Whole lines | Best peer | Speed over it, by medians | Aim |
+|---|---|---|---|--:|--:|
+| 4x4 rows | 11.9, 11.0, 13.1 | 12.3, 13.4, 13.9 | 13.0, 13.7, 12.5 | 1.09 | 1.1 |
+| 4x4 columns | 23.2, 23.9, 23.8 | 23.3, 24.2, 20.8 | 26.9, 25.2, 23.8 | 1.06 | 1.1 |
+| 4x8 rows | 18.5, 18.9, 18.5 | 18.2, 18.7, 20.1 | 21.8, 21.8, 22.3 | 1.18 | 1.3 |
+| 4x8 columns | 29.5, 30.0, 28.8 | 29.1, 27.9, 30.4 | 38.7, 39.6, 39.1 | 1.32 | 1.45 |
+| 4x8, a leg | 258, 255, 261 | 255, 298, 254 | 281, 279, 273 | 1.08 | 1.2 |
+
+What stands in the way is the pinning of small pages, and the 100 ms that it takes here to be rid of them. Next to try: huge pages from `MPI_Alloc_mem`, which would cost nothing.

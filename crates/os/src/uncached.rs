@@ -12,44 +12,21 @@ pub fn store_fence() {
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-use self::x86::{LINE_BYTES, Streamer, stream_lines, stream_quarters};
-
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    pub const LINE_BYTES: usize = 64;
-    /// How far ahead lines are asked for. The processor's own prefetcher stops at the end of each page.
-    const PREFETCH_BYTES: usize = 4 << 10;
-
-    /// Streams whole lines from a source to an aligned target.
-    pub type Streamer = unsafe fn(*const u8, *mut u8, usize);
-
-    #[target_feature(enable = "avx512f")]
-    pub unsafe fn stream_lines(source: *const u8, target: *mut u8, bytes: usize) {
-        for at in (0..bytes).step_by(LINE_BYTES) {
-            _mm_prefetch::<_MM_HINT_T1>(
-                source.wrapping_add(bytes.min(at.wrapping_add(PREFETCH_BYTES))).cast(),
-            );
-            // SAFETY: the caller's ranges.
-            unsafe { _mm512_stream_si512(target.add(at).cast(), _mm512_loadu_si512(source.add(at).cast())) };
-        }
-    }
-
-    pub unsafe fn stream_quarters(source: *const u8, target: *mut u8, bytes: usize) {
-        for at in (0..bytes).step_by(size_of::<__m128i>()) {
-            // SAFETY: the caller's ranges. Every x86-64 has SSE2.
-            unsafe { _mm_stream_si128(target.add(at).cast(), _mm_loadu_si128(source.add(at).cast())) };
-        }
-    }
-}
-
 impl Region {
     /// Like [`copy_to`](Self::copy_to), for a destination that would not stay in the cache anyway.
     /// Other threads may see the old bytes until this one has called [`store_fence`].
     #[cfg(target_arch = "x86_64")]
     pub fn stream_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
+        unsafe fn stream(source: *const __m128i, target: *mut __m128i, count: usize) {
+            // SAFETY: the caller's ranges, of which the target is aligned. Every x86-64 has SSE2.
+            unsafe {
+                for index in 0..count {
+                    _mm_stream_si128(target.add(index), _mm_loadu_si128(source.add(index)));
+                }
+            }
+        }
+        const LINE_BYTES: usize = 64;
         /// Below this, a fence would cost more than the stores save.
         const LEAST_BYTES: usize = 1024;
 
@@ -62,10 +39,11 @@ impl Region {
         let head = target.addr().wrapping_neg() % LINE_BYTES;
         let body = (bytes - head) / LINE_BYTES * LINE_BYTES;
         self.copy_to(offset, to, to_offset, head);
-        let stream: Streamer =
-            if is_x86_feature_detected!("avx512f") { stream_lines } else { stream_quarters };
-        // SAFETY: both ranges are checked, the target is aligned, and the processor has the routine's instructions.
-        unsafe { crate::racy::opaque(stream)(source.wrapping_add(head), target.wrapping_add(head), body) };
+        let source = source.wrapping_add(head).cast::<__m128i>();
+        let target = target.wrapping_add(head).cast::<__m128i>();
+        let stream = crate::racy::opaque::<unsafe fn(*const __m128i, *mut __m128i, usize)>(stream);
+        // SAFETY: both ranges are checked, and the target is aligned.
+        unsafe { stream(source, target, body / size_of::<__m128i>()) };
         self.copy_to(offset + head + body, to, to_offset + head + body, bytes - head - body);
     }
 
