@@ -54,8 +54,10 @@ fn assert_repaired(setup: Setup, traffic: &Traffic, call: impl Fn(Rank) -> Call)
             (Rng::with_seed(seed), Vec::from_iter(traffic.bytes.iter().map(|row| vec![0; row.iter().sum()])));
         inputs.iter_mut().for_each(|input| rng.fill(input));
         // Some frames shrink and some do not, so a posted receive meets both kinds in turn.
-        for stretch in inputs.iter_mut().flat_map(|input| input.chunks_mut(9000)).filter(|_| has_land) {
-            let coast = if rng.bool() { stretch.len() } else { rng.usize(..stretch.len()) };
+        // On a fast link, only a frame that is mostly land repays its coding.
+        let regions = inputs.iter_mut().flat_map(|input| input.chunks_mut(250_000)).filter(|_| has_land);
+        for stretch in regions.step_by(2).flat_map(|region| region.chunks_mut(9000)) {
+            let coast = rng.usize(..=stretch.len() / 8);
             stretch[coast..].fill(0);
         }
         inputs
