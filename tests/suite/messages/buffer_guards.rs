@@ -25,6 +25,13 @@ fn no_kind_of_send_fails_for_a_write_that_mpi_allows() {
 }
 
 #[test]
+fn both_hold_for_a_send_that_goes_to_another_node_with_its_envelope() {
+    for case in ["changed 200000", "intact 200000"] {
+        passes_on("2x1", "block", "seals", case);
+    }
+}
+
+#[test]
 fn a_short_send_that_was_held_back_fails_alone_if_it_has_changed() {
     for layout in ["1x2", "2x1"] {
         passes_on(layout, "block", "seals", "flood");

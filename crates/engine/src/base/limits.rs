@@ -57,6 +57,8 @@ pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
+/// The largest message that goes to another node with its RTS. A raised allowance has room for one.
+pub(crate) const WITH_RTS_BYTES: usize = 2 * FAR_EAGER_BYTES;
 /// The most passes that the start of a longer one makes. Each sends a fragment, so a huge message is still left to overlap.
 pub(crate) const STARTING_PASSES: usize = 32;
 /// An allowance is raised to save frames of credit only if this much of the reserve is left for others.

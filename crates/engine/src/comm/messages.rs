@@ -78,8 +78,8 @@ impl<F: Fabric> Comm<F> {
         data: Buffer<F::Region>,
         guarding: Guarding,
     ) -> (Request, bool) {
-        if guarding == Guarding::On && self.is_long_and_far(worker, address.0, data.bytes) {
-            return self.announce_and_guard(worker, address, data);
+        if self.is_long_and_far(worker, address.0, data.bytes) {
+            return self.send_long(worker, address, data, guarding);
         }
         let guard = (guarding == Guarding::On).then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
@@ -91,17 +91,27 @@ impl<F: Fabric> Comm<F> {
         bytes > FAR_EAGER_BYTES && worker.is_remote(self.peer_table.group.process(to))
     }
 
-    /// Only the fragments carry the guard, so it is made while the RTS and the CTS are on their way.
     #[inline(never)]
-    fn announce_and_guard(
+    fn send_long(
         &mut self,
         worker: &mut Worker<F>,
-        address: (Rank, Tag, SendMode),
+        address @ (to, ..): (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
+        guarding: Guarding,
     ) -> (Request, bool) {
+        if self.obstacle(Some(to)).is_none()
+            && self.outgoing.may_send_with_rts(worker, &self.peer_table, to, data.bytes)
+        {
+            let request = worker.requests.open(self.peer_table.id, true);
+            self.outgoing.send_with_rts(worker, &mut self.peer_table, request, address, data, guarding);
+            return (request, false);
+        }
+        // Only the fragments carry the guard, so it is made while the RTS and the CTS are on their way.
         let (request, is_held) = self.send_under(None, worker, address, data.clone());
-        let guard = guard_of(&mut worker.fabric, &data);
-        self.outgoing.set_guard(&worker.requests, request, guard);
+        if guarding == Guarding::On {
+            let guard = guard_of(&mut worker.fabric, &data);
+            self.outgoing.set_guard(&worker.requests, request, guard);
+        }
         (request, is_held)
     }
 

@@ -136,15 +136,23 @@ impl<F: Fabric> Comm<F> {
             sought: Default::default(),
             search: None,
         };
-        let neighbours: Vec<_> = comm.peer_table.neighbours().collect();
-        if neighbours[0] == comm.peer_table.rank {
-            let key = worker.fabric.reserve_segment(SEGMENT_BYTES, neighbours.len());
-            neighbours[1..].iter().for_each(|&rank| {
-                comm.peer_table.tell(worker, rank, Frame::Coll(CollFrame::SharedSegment { key }))
-            });
-            comm.attach_segment(worker, key);
+        // A member that is alone on its node tells nobody, so it can wait for its first collective. That may never come.
+        if comm.peer_table.neighbours().len() > 1
+            && comm.peer_table.neighbours().next() == Some(comm.peer_table.rank)
+        {
+            comm.make_segment(worker);
         }
         comm
+    }
+
+    #[cold]
+    fn make_segment(&mut self, worker: &mut Worker<F>) {
+        let neighbours: Vec<_> = self.peer_table.neighbours().collect();
+        let key = worker.fabric.reserve_segment(SEGMENT_BYTES, neighbours.len());
+        for &rank in &neighbours[1..] {
+            self.peer_table.tell(worker, rank, Frame::Coll(CollFrame::SharedSegment { key }));
+        }
+        self.attach_segment(worker, key);
     }
 
     fn attach_segment(&mut self, worker: &mut Worker<F>, key: u64) {
@@ -193,6 +201,9 @@ impl<F: Fabric> Comm<F> {
         is_held: bool,
     ) -> (Request, bool) {
         let request = worker.requests.open(self.peer_table.id, false);
+        if self.collectives.segment.is_none() && self.peer_table.neighbours().len() == 1 {
+            self.make_segment(worker);
+        }
         self.collectives.calls += 1;
         let signature = sign(self.collectives.calls);
         if let Some(comm_error) = self.error_state.comm_error {

@@ -49,7 +49,7 @@ impl Sums {
     }
 }
 
-fn guard_from(checksum: u32) -> BufferGuard {
+pub(super) fn guard_from(checksum: u32) -> BufferGuard {
     BufferGuard::MIN.saturating_add(checksum.into())
 }
 

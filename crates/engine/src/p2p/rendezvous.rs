@@ -10,6 +10,7 @@
 //! - Between nodes the CTS takes a round trip. So if credit allows, the sender begins with `RtsWithHead`, and the
 //!   message's first [`HEAD_BYTES`], its *head*, follow at once. The fragments leave the head out.
 //!   The receiver posts each fragment's place, so that the transport reads it straight there.
+//! - A short synchronous message, or one of up to [`WITH_RTS_BYTES`](crate::base::limits::WITH_RTS_BYTES), goes whole with its RTS if credit allows.
 //! - Within a node, an `ExposedBuffer` frame may precede the RTS. While the sender is away computing, the receiver then
 //!   reads the data by single copy (CMA). Two copies through the ring are faster, so if the sender is waiting in a call,
 //!   or a read fails, the CTS asks for the rest in fragments. If nothing is left, the CTS just ends the send.

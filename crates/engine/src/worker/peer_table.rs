@@ -252,7 +252,7 @@ impl PeerTable {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if bytes > 0 && self.may_change_under(frame) && worker.is_remote(process) {
+        if bytes > 0 && checksum.is_none() && self.may_change_under(frame) && worker.is_remote(process) {
             return worker.send_snapshot(process, lane, header, payload, lifetime);
         }
         worker.send_frame(process, lane, header, payload, lifetime);

@@ -45,8 +45,10 @@ impl Store {
         record.extend(prefix.as_bytes());
         payload.region.append_to(payload.offset, payload.bytes, &mut record);
         let mut record = Vec::from(record);
-        if prefix.header.is_zero_copy() {
-            let header = prefix.header.checked_against(&record[PREFIX_BYTES..]);
+        let (header, copy) = (prefix.header, &record[PREFIX_BYTES..]);
+        if header.is_zero_copy() || header.is_guarded() {
+            let header =
+                if header.is_guarded() { header.summed_afresh(copy) } else { header.checked_against(copy) };
             let prefix = Prefix::new(prefix.number, prefix.ack, prefix.flags, header);
             record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
         }
@@ -99,12 +101,6 @@ impl Kept {
     fn copy_payload(&mut self, store: &mut Store) -> Option<Transfer> {
         let (transfer, region) = *self.in_place.take()?;
         self.record = store.record(&self.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
-        if let Prefix { number, ack, flags, header, .. } = self.prefix()
-            && header.is_guarded()
-        {
-            let prefix = Prefix::new(number, ack, flags, header.summed_afresh(&self.record[PREFIX_BYTES..]));
-            self.record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
-        }
         Some(transfer)
     }
 

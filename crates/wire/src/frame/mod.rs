@@ -177,10 +177,15 @@ impl Header {
         Self { payload_checksum, ..changed }.with_checksum()
     }
 
-    /// Whether the frame is part of a message that has a [guard](crate::BufferGuard). Its receiver then finds out if the program
+    /// Whether the frame has data of a message that has a [guard](crate::BufferGuard). Its receiver then finds out if the program
     /// has changed the data, so a later copy of it only needs a [checksum of its own](Self::summed_afresh).
     pub fn is_guarded(&self) -> bool {
-        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { guard: Some(_), .. })))
+        matches!(
+            Frame::decode(self),
+            Some(Frame::Sender(
+                FromSender::Fragment { guard: Some(_), .. } | FromSender::RtsWithData { guard: Some(_), .. }
+            ))
+        )
     }
 
     /// The header for a copy of the payload, whatever that now holds.
@@ -272,6 +277,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 32);
+        assert_eq!(known, 33);
     }
 }

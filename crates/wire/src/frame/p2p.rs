@@ -11,7 +11,7 @@ pub enum FromSender {
     Eager { number: u64, tag: Tag, credit_bytes: usize },
     /// Ready to send: the envelope of a message whose data waits for a CTS. `asked` is the pattern that it answers.
     Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
-    /// An RTS sent in order, whose head is the next frame. A short synchronous message is its payload instead.
+    /// An RTS sent in order, whose head is the next frame.
     RtsWithHead { number: u64, tag: Tag, bytes: usize },
     /// The first `HEAD_BYTES` of the message of an RTS, which its fragments then leave out.
     Head { number: u64 },
@@ -29,6 +29,8 @@ pub enum FromSender {
     Cancelled { number: u64 },
     /// The whole message of an RTS, in answer to a prefetch.
     Prefetched { number: u64 },
+    /// An RTS sent in order, with the whole message. Only its sender waits for the CTS.
+    RtsWithData { number: u64, tag: Tag, guard: Option<BufferGuard> },
 }
 
 /// The frames that a message's receiver sends.
@@ -73,6 +75,9 @@ impl FromSender {
             Self::Retract { number } => (10, [number, 0, 0]),
             Self::Cancelled { number } => (11, [number, 0, 0]),
             Self::Prefetched { number } => (12, [number, 0, 0]),
+            Self::RtsWithData { number, tag, guard } => {
+                (13, [number, tag, guard.map_or(0, BufferGuard::get)])
+            }
         }
     }
 
@@ -93,6 +98,7 @@ impl FromSender {
             10 => Self::Retract { number: a },
             11 => Self::Cancelled { number: a },
             12 => Self::Prefetched { number: a },
+            13 => Self::RtsWithData { number: a, tag: b, guard: BufferGuard::new(c) },
             _ => return None,
         })
     }

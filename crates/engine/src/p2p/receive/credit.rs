@@ -9,8 +9,8 @@ use shoal_wire::{Fabric, Frame, FromReceiver, Tag};
 
 use super::{Inbox, Incoming, Pattern};
 use crate::base::limits::{
-    DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, LEAST_RAISED_BYTES, MANY_HOLDERS,
-    RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, LEAST_RAISED_BYTES,
+    MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES, WITH_RTS_BYTES,
 };
 use crate::p2p::eager_cost_bytes;
 use crate::worker::{PeerTable, Worker};
@@ -111,8 +111,8 @@ impl<M: Clone> Incoming<M> {
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 
-    /// Lets the next messages of a sender come eagerly if they are like one of `bytes`. Credit takes an exchange to come back,
-    /// so that takes room for two.
+    /// Lets the next messages of a sender come without waiting if they are like one of `bytes`: whole, or with their heads.
+    /// Credit takes an exchange to come back, so that takes room for two.
     pub(super) fn make_room_for<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -120,7 +120,16 @@ impl<M: Clone> Incoming<M> {
         (source, bytes): (Rank, usize),
         was_expected: bool,
     ) {
-        self.raise_allowance(worker, peer_table, (source, 2 * eager_cost_bytes(bytes)), was_expected);
+        let cost_bytes = eager_cost_bytes(if bytes <= WITH_RTS_BYTES { bytes } else { HEAD_BYTES });
+        self.raise_allowance(worker, peer_table, (source, 2 * cost_bytes), was_expected);
+        // The longest leave no room for what is owed.
+        let owed_bytes = self.inbox(source).owed_bytes as usize;
+        if bytes > FAR_EAGER_BYTES
+            && (1..=owed_bytes)
+                .contains(&(cost_bytes + owed_bytes).saturating_sub(self.allowance_bytes(source)))
+        {
+            self.pay_in_turn(worker, peer_table, source);
+        }
     }
 
     /// Raises the allowance of a sender that has run out of credit: step by step, unless it is one of a flood.

@@ -34,8 +34,8 @@ use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
 use crate::base::limits::{
-    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
-    RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
+    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, RIDDEN_BYTES,
+    TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES, WITH_RTS_BYTES,
 };
 use crate::base::{Outcome, Request};
 use crate::worker::{Landing, Payload, PeerTable, Worker};
@@ -76,6 +76,8 @@ enum Data<T> {
     AtSender(Option<(ExposedBuffer, Option<BufferGuard>)>),
     /// At the sender but for its head, which is here or on its way.
     Begun(Option<T>),
+    /// Here, but its sender waits for a CTS.
+    WithRts(T, Option<BufferGuard>),
 }
 
 /// A message that has arrived, eagerly or as an RTS, in the form in which it is matched.
@@ -256,8 +258,7 @@ impl<M: Clone> Incoming<M> {
                 // With more credit the next such message would come eagerly, or with its head.
                 let is_remote = worker.is_remote(peer_table.group.process(source));
                 if bytes <= EAGER_BYTES || is_remote {
-                    let eager_bytes = if bytes <= FAR_EAGER_BYTES { bytes } else { HEAD_BYTES };
-                    self.make_room_for(worker, peer_table, (source, eager_bytes), !is_unexpected);
+                    self.make_room_for(worker, peer_table, (source, bytes), !is_unexpected);
                 }
                 if let Some(Some(tag)) = asked.filter(|_| is_remote && bytes <= EAGER_BYTES) {
                     self.lend(worker, peer_table, source, tag);
@@ -267,9 +268,9 @@ impl<M: Clone> Incoming<M> {
                 }
                 return is_unexpected;
             }
-            FromSender::RtsWithHead { number, tag, bytes: whole_bytes } if whole_bytes == bytes => {
+            FromSender::RtsWithData { number, tag, guard } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
-                let data = Data::Begun(Some(payload));
+                let data = Data::WithRts(payload, guard);
                 return self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
             }
             FromSender::RtsWithHead { number, tag, bytes } => {
@@ -279,7 +280,7 @@ impl<M: Clone> Incoming<M> {
                     peer_table,
                     Arrival { number, envelope, data: Data::Begun(None), cost_bytes },
                 );
-                if bytes <= FAR_EAGER_BYTES {
+                if bytes <= WITH_RTS_BYTES {
                     self.make_room_for(worker, peer_table, (source, bytes), !is_unexpected);
                 }
                 return is_unexpected;
@@ -407,6 +408,18 @@ impl<M: Clone> Incoming<M> {
                 if !self.exposers.contains(&source) {
                     self.exposers.push(source);
                 }
+            }
+            Data::WithRts(payload, guard) => {
+                peer_table.tell(
+                    worker,
+                    source,
+                    Frame::Receiver(FromReceiver::Cts { number, offset: 0, bytes }),
+                );
+                if bytes > 0 {
+                    let to = At(&transfer.buffer.memory, 0);
+                    transfer.sums.head = worker.fabric.copy_and_checksum(0, payload, to, bytes, false);
+                }
+                (transfer.stored_bytes, transfer.guard) = (bytes, guard);
             }
             Data::Begun(head) => {
                 peer_table.tell(

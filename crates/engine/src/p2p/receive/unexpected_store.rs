@@ -189,9 +189,8 @@ impl<M: Clone> UnexpectedStore<M> {
                 Unexpected::Announced { tag, bytes, cost_bytes: cost_bytes as u16 }
             }
             (Data::AtSender(exposed_buffer), _) => other(Data::AtSender(exposed_buffer)),
-            (Data::Begun(head), _) => {
-                other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES.min(bytes)))))
-            }
+            (Data::WithRts(payload, guard), _) => other(Data::WithRts(worker.keep(payload, bytes), guard)),
+            (Data::Begun(head), _) => other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES)))),
         };
         if let Some(by_tag) = self.by_tag.get_mut() {
             by_tag.insert(unexpected.tagged((source, number)));
@@ -289,6 +288,7 @@ impl<M: Clone> UnexpectedStore<M> {
                 let data = match &arrival.data {
                     Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
                     Data::AtSender(exposed_buffer) => Data::AtSender(*exposed_buffer),
+                    Data::WithRts(copy, guard) => Data::WithRts(At(&copy.memory, 0), *guard),
                     Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
                 };
                 (data, arrival.cost_bytes)
@@ -304,7 +304,7 @@ impl<M: Clone> UnexpectedStore<M> {
             }
             Unexpected::Announced { .. } => {}
             Unexpected::Other(arrival) => {
-                if let Data::Here(copy) | Data::Begun(Some(copy)) = arrival.data {
+                if let Data::Here(copy) | Data::Begun(Some(copy)) | Data::WithRts(copy, _) = arrival.data {
                     worker.recycle(copy);
                 }
             }

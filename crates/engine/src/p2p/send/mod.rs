@@ -4,6 +4,7 @@
 mod accounts;
 mod loan;
 mod trade;
+mod with_data;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -188,8 +189,8 @@ impl<M: Clone> Outbox<M> {
                 return None;
             }
         }
-        if self.may_enclose_data(worker, &message) {
-            self.rts_with_data(worker, peer_table, message);
+        if self.is_short_and_synchronous(&message) {
+            self.rts_with_data(worker, peer_table, message, None);
         } else if bytes > HEAD_BYTES
             && message.is_remote
             && would_idle(worker)
@@ -260,29 +261,6 @@ impl<M: Clone> Outbox<M> {
             && self.send_whole(worker, peer_table, number, tag, &copy, |_| 0);
         worker.recycle(copy);
         has_left
-    }
-
-    /// Whether a synchronous message is short enough to go with its RTS, so that only its sender waits for the CTS.
-    fn may_enclose_data<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, message: &Message<M>) -> bool {
-        let bytes = message.data.bytes;
-        message.mode == SendMode::Synchronous
-            && message.is_remote
-            && (1..=SHORT_RENDEZVOUS_BYTES.min(self.eager_bytes)).contains(&bytes)
-            && eager_cost_bytes(bytes) <= self.credit_bytes.min(self.allowance_bytes / 2)
-            && message.guard.is_none_or(|guard| guard == guard_of(&mut worker.fabric, &message.data))
-    }
-
-    fn rts_with_data<F: Fabric<Region = M>>(
-        &mut self,
-        worker: &mut Worker<F>,
-        peer_table: &mut PeerTable,
-        message: Message<M>,
-    ) {
-        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
-        self.credit_bytes -= eager_cost_bytes(bytes);
-        let frame = Frame::Sender(FromSender::RtsWithHead { number, tag, bytes });
-        peer_table.send(worker, self.to, Lane::Small, frame, At(&message.data.memory, 0), bytes);
-        self.announced.insert(number, Message { head_bytes: bytes, ..message });
     }
 
     /// Whether a head may follow the RTS. Behind other long messages the link is busy anyway, and heads would only

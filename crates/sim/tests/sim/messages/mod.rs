@@ -7,6 +7,7 @@ mod deadlines;
 mod deadlocks;
 mod freed_receives;
 mod idle_receives;
+mod long_halos;
 mod matching;
 mod ordering;
 mod requests_at_exit;

@@ -1,0 +1,90 @@
+//! Guarded messages between nodes that are too long to be eager. They leave from the program's buffer, of which no copy is kept.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_engine::{ErrorKind, Guarding, SendMode};
+use shoal_plan::Layout;
+use shoal_sim::fabric::{Damage, Hardware, Memory};
+use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{At, Buffer, Memory as _};
+
+const LIMIT: Duration = Duration::from_secs(600);
+
+/// Trades two messages in each round, for ever. In one round of `spoiled_period` the second is changed once it
+/// has been started, and its receiver must get the original or an error.
+async fn exchange(caller: Caller, sizes: &[usize], spoiled_period: usize, rounds: &Cell<usize>) {
+    let (world, other) = (caller.world().await, 1 - caller.me());
+    for round in 1.. {
+        let messages = [0, 1].map(|it| vec![(round + it) as u8; sizes[(round + it) % sizes.len()]]);
+        let post = || messages.each_ref().map(|it| caller.receive(world, Some(other), Some(0), it.len()));
+        let early = (round % 5 != caller.me()).then(post);
+        let is_spoiled = round.is_multiple_of(spoiled_period);
+        let sends = [false, is_spoiled].into_iter().zip(messages.clone()).map(|(is_spoiled, message)| {
+            let data = Buffer { bytes: message.len(), memory: Memory::from(message) };
+            caller.with(|engine| {
+                let send =
+                    engine.send_with(world, (other, 0, SendMode::Synchronous), data.clone(), Guarding::On);
+                if is_spoiled {
+                    engine.fabric().write(At(&data.memory, data.bytes - 1), &[round as u8]);
+                }
+                send
+            })
+        });
+        let sends = Vec::from_iter(sends);
+        if early.is_none() {
+            caller.compute(Duration::from_millis(5)).await;
+        }
+        for (index, receive) in early.unwrap_or_else(post).into_iter().enumerate() {
+            match caller.finish(receive).await {
+                Ok((_, data)) => assert!(data == messages[index], "round {round} has wrong data"),
+                Err(error) => {
+                    assert!(is_spoiled && index == 1 && error.kind == ErrorKind::Damaged, "{error}")
+                }
+            }
+        }
+        for send in sends {
+            caller.run(|_| send).await.unwrap();
+        }
+        rounds.set(round);
+    }
+}
+
+fn run_to(simulation: &mut Simulation, rounds: &Cell<usize>, goal: usize) {
+    while rounds.get() < goal {
+        assert!(simulation.step(LIMIT), "stuck in round {}", rounds.get());
+    }
+}
+
+#[test]
+fn they_arrive_as_they_were_or_fail_through_resets_damage_and_changes() {
+    for seed in 0..12 {
+        let (rng, rounds) = (&mut Rng::with_seed(seed), Cell::new(0));
+        let setup = Setup { hardware: Hardware::random(rng), ..Setup::new(&Layout::block(&[1; 2]), seed) };
+        let sizes = [140_000, 32, 256 << 10, 200_000, 300_000, 4096, 200_000];
+        let mut simulation = Simulation::new(&setup, |caller| exchange(caller, &sizes, 3, &rounds));
+        for goal in (2..30).step_by(2) {
+            run_to(&mut simulation, &rounds, goal);
+            (0..rng.usize(..20)).for_each(|_| _ = simulation.step(LIMIT));
+            if rng.bool() { simulation.reset(0, 1) } else { simulation.damage(1, Damage::OneFrame) }
+        }
+    }
+}
+
+#[test]
+fn one_of_256_kib_leaves_whole_as_it_is_started_and_is_not_copied() {
+    const BYTES: usize = 256 << 10;
+    let program = async |caller: Caller| {
+        let (world, other) = (caller.world().await, 1 - caller.me());
+        for round in 0..10 {
+            let receive = caller.receive(world, Some(other), Some(0), BYTES);
+            let send = caller.send(world, other, 0, vec![round; BYTES], SendMode::Standard);
+            assert!(round < 3 || send.has_exposed_its_input(&caller), "round {round}");
+            assert!(caller.finish(receive).await.unwrap().1 == [round; BYTES]);
+            caller.finish(send).await.unwrap();
+        }
+        caller.run(shoal_engine::Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1; 2]), 0), program).run(LIMIT);
+}
