@@ -6,6 +6,7 @@
 
 pub mod arguments;
 mod biased;
+mod compression;
 mod crc;
 pub mod cycles;
 pub mod descriptor;
@@ -15,6 +16,7 @@ mod file_limit;
 pub mod fork;
 pub mod gate;
 mod hints;
+mod huge_pages;
 pub mod hwloc;
 pub mod launch;
 pub mod libfabric;
@@ -48,8 +50,10 @@ pub mod unwinding;
 pub mod warden;
 
 pub use biased::{BiasedGuard, BiasedMutex};
+pub use compression::Compressor;
 pub use file_limit::with_hard_limit;
 pub use hints::Intent;
+pub use huge_pages::HugePages;
 pub use lines::{Line, Lines};
 pub use loan::{Bytes, Loan};
 pub use mapped_file::MappedFile;
