@@ -258,8 +258,7 @@ impl<F: Fabric> Comm<F> {
                 true
             });
         if lane == Lane::Bulk {
-            let is_receiving = self.incoming.has_transfers();
-            moved |= self.outgoing.advance(worker, &mut self.peer_table, is_receiving)
+            moved |= self.outgoing.advance(worker, &mut self.peer_table)
                 | self.incoming.advance(worker, &mut self.peer_table, |to| self.outgoing.has_any_for(to));
         }
         if self.window_has_work() {

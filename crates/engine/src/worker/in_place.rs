@@ -47,11 +47,6 @@ impl<M> InPlace<M> {
         self.transfers.is_empty()
     }
 
-    /// Whether the transport holds any buffer of a request.
-    pub fn holds(&self, request: Request) -> bool {
-        self.transfers.range([request.serial, 0]..=[request.serial, u64::MAX]).next().is_some()
-    }
-
     fn next(&mut self, request: Request, (peer, lane): (Process, Lane)) -> Transfer {
         self.started += 1;
         Transfer { peer, lane, id: [request.serial, self.started] }

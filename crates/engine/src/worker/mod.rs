@@ -240,15 +240,12 @@ impl<F: Fabric> Worker<F> {
         lane: Lane,
         mut header: Header,
         payload: At<F::Region>,
-        lifetime: Lifetime<F::Region>,
+        bytes: usize,
     ) {
-        let bytes = header.length();
         let copy = self.spare_buffer(bytes);
         header.payload_checksum =
             self.fabric.copy_and_checksum(0, payload, At(&copy.memory, 0), bytes, false);
-        // Only a guard would show that the source has changed by the time that it is sent again.
-        let lifetime = if header.is_guarded() { lifetime } else { Lifetime::Call };
-        self.send_frame(to, lane, header, At(&copy.memory, 0), lifetime);
+        self.send_frame(to, lane, header, At(&copy.memory, 0), Lifetime::Call);
         self.recycle(copy);
     }
 

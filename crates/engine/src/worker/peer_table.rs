@@ -253,7 +253,7 @@ impl PeerTable {
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
         if bytes > 0 && checksum.is_none() && self.may_change_under(frame) && worker.is_remote(process) {
-            return worker.send_snapshot(process, lane, header, payload, lifetime);
+            return worker.send_snapshot(process, lane, header, payload, bytes);
         }
         worker.send_frame(process, lane, header, payload, lifetime);
     }

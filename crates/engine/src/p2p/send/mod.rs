@@ -464,24 +464,9 @@ impl<M: Clone> Outbox<M> {
         peer_table.tell(worker, self.to, Frame::Sender(backlog));
     }
 
-    /// Ends the sends whose fragments have all left. One whose buffer the transport may need again would have to be copied,
-    /// so it lingers for the acknowledgement if the rank `is_receiving`, and would wait anyway.
-    fn end_streamed<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, is_receiving: bool) -> bool {
-        let before = self.cleared.len();
-        while let Some((message, rest)) = self.cleared.front()
-            && rest.is_empty()
-            && !(is_receiving && worker.in_place.holds(message.request))
-        {
-            let (message, _) = self.cleared.pop_front().expect("it is there");
-            message.end(worker, Ok(Outcome::Done));
-        }
-        self.cleared.len() < before
-    }
-
-    /// Sends one fragment of the first message that has had its CTS and has any left, if the link has room.
+    /// Sends one fragment of the first message that has had its CTS, if the link has room.
     fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
-        let next = self.cleared.partition_point(|(_, rest)| rest.is_empty());
-        let Some((message, rest)) = self.cleared.get_mut(next) else { return false };
+        let Some((message, rest)) = self.cleared.front_mut() else { return false };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
         }
@@ -500,6 +485,11 @@ impl<M: Clone> Outbox<M> {
             Payload { at: fragment, bytes, checksum: None },
         );
         rest.start += bytes;
+        if rest.start == rest.end
+            && let Some((message, _)) = self.cleared.pop_front()
+        {
+            message.end(worker, Ok(Outcome::Done));
+        }
         true
     }
 }
@@ -687,12 +677,11 @@ impl<M: Clone> Outgoing<M> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
-        is_receiving: bool,
     ) -> bool {
         let mut moved = false;
         self.streaming.retain(|to| {
             self.outboxes.get_mut(to).is_some_and(|outbox| {
-                moved |= outbox.stream(worker, peer_table) | outbox.end_streamed(worker, is_receiving);
+                moved |= outbox.stream(worker, peer_table);
                 !outbox.cleared.is_empty()
             })
         });

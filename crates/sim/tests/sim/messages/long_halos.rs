@@ -1,4 +1,4 @@
-//! Guarded messages between nodes that are too long to be eager. They leave from the program's buffer, of which no copy is kept.
+//! Guarded messages between nodes that are too long to be eager. The shorter ones leave from the program's buffer, with no copy.
 
 use std::cell::Cell;
 use std::time::Duration;

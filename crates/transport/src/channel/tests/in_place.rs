@@ -48,12 +48,11 @@ fn a_payload_is_read_straight_into_its_posted_buffer_and_outlives_a_cancel_half_
 
 /// Its receiver's guard finds the change. With the old checksum the frame could never arrive, and the link would be called broken.
 #[test]
-fn a_guarded_fragment_whose_source_has_changed_can_still_be_sent_again() {
+fn a_guarded_message_whose_source_has_changed_can_still_be_sent_again() {
     let mut job = Job::connected_pair(0);
     let (region, transfer) = (&Region::zeroed(BYTES), Transfer { peer: 1, lane: Lane::Small, id: [0, 1] });
-    let fragment =
-        Frame::Sender(FromSender::Fragment { number: 0, offset: 0, guard: Some(BufferGuard::MIN) });
-    let header = Header::new(CommId::WORLD, fragment, BYTES, 0).summed_afresh(&[0; BYTES]);
+    let frame = Frame::Sender(FromSender::RtsWithData { number: 0, tag: 0, guard: Some(BufferGuard::MIN) });
+    let header = Header::new(CommId::WORLD, frame, BYTES, 0).summed_afresh(&[0; BYTES]);
     assert!(job.members[0].channels.send_in_place(transfer, &header, At(region, 0), At(region, 0)));
     job.members[0].held.push((transfer, region.clone()));
     job.in_flight += 1;
