@@ -114,6 +114,8 @@
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
+- [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
+- [with-the-rts](with-the-rts.md): long messages between nodes, in one write and with no copy.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
