@@ -252,8 +252,8 @@ impl PeerTable {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if bytes > 0 && self.may_change_under(frame) && worker.is_remote(process) {
-            return worker.send_snapshot(process, lane, header, payload, lifetime);
+        if bytes > 0 && checksum.is_none() && self.may_change_under(frame) && worker.is_remote(process) {
+            return worker.send_snapshot(process, lane, header, payload, bytes);
         }
         worker.send_frame(process, lane, header, payload, lifetime);
     }
