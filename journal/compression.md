@@ -69,6 +69,9 @@ The best peer is the quickest of Intel MPI, Open MPI and MPICH on UCX in each ro
 | The same with 24 MiB of noise | 494, 450, 468 | 448, 450, 416 | | | |
 | 4x8 direct, columns of `ocean` | 27.6, 28.8, 28.6 | 28.5, 28.7, 27.8 | | | |
 
+Through `mpi_f08`, on a rougher field with 30% land that the coder was not tuned on, `shoal run --layout 3x2 --bandwidth 1gbit` took 83 ms for 130 with blocks of 2 MB, in three runs of each.
+With blocks of 12 KB it took 0.70 to 0.93 ms for 0.96 to 1.33. Python was not timed.
+
 Noise and fast links lose nothing that these runs can show. The blocking transpose is within 1% of the link's time for its compressed bytes.
 
 **The leg misses its aim,** and the link is no longer the cause: the compressed transpose needs about 265 ms of it, and the steps alone take 350. A step beside the transpose takes 855 us against 590 alone.
@@ -78,7 +81,7 @@ These runs had the pacer that predicts each wait. Next to try: code the next fra
 ## Checks
 
 All paths must make the same code and restore any bytes, in property tests. `fuzz/targets/compression.rs` ran 12.6 million inputs in ten minutes, on the AVX-512 path, and found nothing.
-1,500 mixed seeds of faults passed. The code passes the compiler's checks for aarch64.
+1,500 mixed seeds of faults passed, and so did eight runs of the audit on slow links with compression on (seeds 5, 25, 45, 65, 326, 331, 346 and 351). The code passes the compiler's checks for aarch64.
 
 ## What it does to benchmarks and tests
 
