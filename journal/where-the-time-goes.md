@@ -49,3 +49,7 @@ The limit of a step is the larger of two. A machine's halos are 1 MiB, which tak
 
 The machines mostly waited, for the slowest, and that one was busy with wake-ups. So the work to do is fewer wake-ups and fewer packets for each step and each slab, and moving a job off a machine that limps.
 None of this tells how fast 512 nodes with a core for each rank would be: [the forecast](forecast.md) does.
+
+## After the work on waits, packets and batches
+
+**Question.** Do fewer wake-ups and packets show at full size, and how long is a leg? The same cluster answers that. So that a starved machine cannot end the run again, it has `SHOAL_TIMEOUTS=off`.

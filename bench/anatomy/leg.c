@@ -1,6 +1,6 @@
 /* The main job, with a record of where each rank's time goes.  usage: leg DIR [STEPS=400] [MIB_PER_RANK=48] [SWEEPS=6]
  *
- * The phases are a quarter of STEPS alone, a transpose alone, and a leg: one transpose with STEPS steps beside it.
+ * The phases are a quarter of STEPS alone; a leg, which is one transpose with STEPS steps beside it; and a transpose alone.
  * A step is the testbed's: sweeps of a stencil, halos and the allreduce. Every message and result is checked.
  * Each rank adds a line of JSON for each phase to DIR/ranks, and rank 0 writes each step to DIR/steps. table.py reads them. */
 #include "../testbed/programs/halo.h"
@@ -106,6 +106,8 @@ static void check_transpose(int round) {
     MPI_Barrier(MPI_COMM_WORLD); /* so that checking takes no core from a rank that is still timed */
     for (int from = 0; from < size; from++)
         wrong += differs(incoming + from * block, block, block_key(round, from, rank));
+    if (wrong)
+        fprintf(stderr, "rank %d has a wrong result\n", rank), MPI_Abort(MPI_COMM_WORLD, 1);
 }
 
 static int append_to(const char *name) {
@@ -135,12 +137,12 @@ int main(int argc, char **argv) {
     begin_phase();
     run_steps("steps alone", steps / 4, MPI_REQUEST_NULL);
 
-    MPI_Request transpose = begin_transpose(0, spectral);
-    MPI_Wait(&transpose, MPI_STATUS_IGNORE), book(TRANSPOSE);
-    record("a transpose alone", last_passed);
+    run_steps("a leg", steps, begin_transpose(0, spectral));
     check_transpose(0);
 
-    run_steps("a leg", steps, begin_transpose(1, spectral));
+    MPI_Request transpose = begin_transpose(1, spectral);
+    MPI_Wait(&transpose, MPI_STATUS_IGNORE), book(TRANSPOSE);
+    record("a transpose alone", last_passed);
     check_transpose(1);
     return finish();
 }
