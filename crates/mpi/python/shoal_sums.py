@@ -13,7 +13,7 @@ _exact_sum.argtypes = ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p, ctypes.P
 
 
 def exact_sum(terms: Any, comm: MPI.Intracomm = MPI.COMM_WORLD) -> float:
-    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. One that is not in the order of C is copied."""
+    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. Any but a C-ordered one is copied."""
     view = memoryview(terms)
     if view.format not in ("d", "@d", "=d", "<d"):
         raise TypeError(f"exact_sum takes an array of doubles, and this one has the format {view.format!r}")
