@@ -88,6 +88,8 @@ pub enum Cause {
     LockCycle,
     /// The culprit's one-sided call reached outside the witness's part of a window.
     OutsideWindow,
+    /// The witness waits for the culprit, and all whom that waits for in turn are blocked for good.
+    Deadlock,
 }
 
 impl Cause {

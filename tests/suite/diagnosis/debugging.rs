@@ -24,7 +24,8 @@ pub fn shoal(words: &str, job: &Running) -> String {
 
 #[track_caller]
 fn status_has(job: Job, parts: &[&str]) {
-    let screen = shoal("status", &job.start("troubled"));
+    // With this, a deadlock lasts for as long as it takes to look at it.
+    let screen = shoal("status", &job.env("SHOAL_MESSAGE_DEADLINE", "1h").start("troubled"));
     assert!(parts.iter().all(|part| screen.contains(part)), "{parts:?} are not all in\n{screen}");
 }
 

@@ -424,7 +424,7 @@ impl<'job> Supervisor<'job> {
         }
         let mut later = self.rank_table.ledger.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
         if let Some((rank, ending)) = later.next() {
-            let (count, example) = (1 + later.count(), self.job.site.describe(rank));
+            let (count, example) = (1 + later.count(), self.describe_ended(rank));
             say(format_args!("{count} more failed later; first, {example} {ending}"));
         }
     }
@@ -804,6 +804,23 @@ impl<'job> Supervisor<'job> {
         self.ending_mark.end_this_wait(if may_respawn { STRANDED } else { Duration::ZERO });
     }
 
+    /// The launcher does not know which rank a spare has taken, so it gives that one's number in the job.
+    fn describe_ended(&self, rank: Rank) -> String {
+        let (site, process) = (&self.job.site, self.rank_table.ledger.process(rank));
+        let node = &site.names[site.layout.node_of(rank)];
+        match process {
+            Some(process)
+                if process == rank
+                    && !self.job.is_newcomer
+                    && rank + self.job.spares < site.layout.size() =>
+            {
+                site.describe(rank)
+            }
+            Some(process) => format!("process {process} on {node}"),
+            None => format!("a new process on {node}"),
+        }
+    }
+
     fn bury(&mut self, rank: Rank, ending: Ending) {
         let ending = match ending {
             // The launcher cannot see when the start-up of another library's program is over.
@@ -820,7 +837,7 @@ impl<'job> Supervisor<'job> {
             self.curfew.is_none() && !is_as_asked && !self.rank_table.is_victim(rank) && ending.is_crash();
         let is_news = is_crash && !self.rank_table.has_failure();
         self.rank_table.end(rank, ending);
-        let text = format!("{} {ending}", self.job.site.describe(rank));
+        let text = format!("{} {ending}", self.describe_ended(rank));
         let has_company = self.rank_table.count(State::Ended) < self.job.site.layout.size();
         // After a request to end, the others may still be saving their work.
         let is_ending = self.curfew.is_some() || self.request_to_end.is_some();

@@ -256,6 +256,13 @@ impl Finding {
                     "{culprit} and {witness} wait for each other in calls whose groups, labels or tags differ"
                 ),
             ),
+            Cause::Deadlock => (
+                ErrorKind::Mismatch,
+                format!(
+                    "deadlock: {witness} waits for {culprit}, and every rank that could end that wait is waiting too. \
+                     Sends may wait for their receives, and no rank leaves a collective before all have entered it"
+                ),
+            ),
             Cause::OtherArguments => {
                 (ErrorKind::Mismatch, format!("the arguments of {culprit} do not fit those of {witness}"))
             }

@@ -246,7 +246,11 @@ pub const OVERDRAFTS: usize = 16;
 /// For how long none of its requests must have started or ended before a process takes part in a deadlock probe. A send
 /// that is only traded has been buffered by then.
 pub(crate) const DEADLOCK_PROBE_DELAY: Duration = Duration::from_secs(1);
-/// For how long a process remembers a deadlock probe, and the longest pause between two of its own.
+/// For how long they must not have before it begins one for an ordinary wait, and the pause between two such. Until then
+/// `shoal status` can show the cycle. Together they leave time for the error within 30 s.
+pub(crate) const DEADLOCK_SUSPICION: Duration = Duration::from_secs(20);
+pub(crate) const DEADLOCK_PROBE_PERIOD: Duration = Duration::from_secs(6);
+/// For how long a process remembers a deadlock probe.
 pub(crate) const DEADLOCK_PROBE_LIFE: Duration = Duration::from_secs(60);
 /// How many deadlock probes a process takes part in at once.
 pub(crate) const JOINED_DEADLOCK_PROBES: usize = 8;

@@ -15,11 +15,11 @@ use shoal_wire::{Cause, CommId, Fabric, FailedCreate, Failure, Origin, Process, 
 
 use super::creation::failure_of;
 use super::{Comm, CommState};
-use crate::base::Group;
 use crate::base::limits::{
     FULLY_TESTED_NODES, LATE_WARNING, OVERDRAFTS, PROBE_GAP, SHORTEST_SEARCH, STALL, WILDCARD_QUERY_DELAY,
     WILDCARD_TURN,
 };
+use crate::base::{Group, Request};
 use crate::worker::{Answer, FrameCounts, Worker};
 
 #[derive(Default)]
@@ -277,6 +277,20 @@ impl<F: Fabric> Comm<F> {
         self.watch.announced.is_some_and(|call| call.signature.is_beyond(self.collectives.calls))
     }
 
+    /// The number of the collective that `request` stands for, if that is the only one that has not ended.
+    pub(crate) fn sole_call(&self, request: Request) -> Option<u64> {
+        let (oldest, signature, _) = self.collectives.oldest()?;
+        let is_latest =
+            !signature.is_beyond(self.collectives.calls) && signature.is_beyond(self.collectives.calls - 1);
+        (oldest == request && is_latest).then_some(self.collectives.calls)
+    }
+
+    /// A member that waits in a collective which this one has not entered, and the number of that.
+    pub(crate) fn kept_waiting(&self) -> Option<(Process, u64)> {
+        let call = self.watch.announced.filter(|_| self.is_late())?;
+        Some((self.peer_table.group.process(call.rank), self.collectives.calls + 1))
+    }
+
     pub fn has_open_call(&self, worker: &Worker<F>) -> bool {
         self.open_call(worker).is_some()
     }
@@ -445,8 +459,8 @@ impl<F: Fabric> Comm<F> {
             Answer::PeerFailed(_)
             | Answer::Question(_)
             | Answer::Rejected(_)
-            | Answer::Query(_)
-            | Answer::Stuck(_) => {}
+            | Answer::Query(..)
+            | Answer::Stuck { .. } => {}
         }
     }
 

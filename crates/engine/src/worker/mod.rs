@@ -24,8 +24,8 @@ pub use self::buffer_guard::Guarding;
 pub(crate) use self::buffer_guard::{BufferGuards, Excerpt};
 pub(crate) use self::compression::Recoded;
 pub(crate) use self::health::{
-    Answer, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Health, Joined, Manner,
-    Outages, Retraction, Subject,
+    Answer, Clues, CreateQuery, CreateQuestion, DeadlockProbe, DeadlockProbeName, Fate, Health, Joined,
+    Manner, Outages, Retraction, Subject,
 };
 use self::in_place::InPlace;
 pub(crate) use self::in_place::{Landing, Lifetime};

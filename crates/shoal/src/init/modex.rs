@@ -90,7 +90,7 @@ pub fn write(
     let mut listings = listings(records, size).ok_or(Damaged)?;
     let mut nodes: Vec<_> = records.iter().map(Record::node).collect();
     let room = records.iter().map(|record| record.residents.len()).max().ok_or(Damaged)?;
-    let vacancies = Vacancies { nodes: settings.open_vacancies(), room };
+    let vacancies = Vacancies { nodes: settings.open_vacancies(room), room };
     add_vacancies(vacancies, &mut nodes, &mut listings).ok_or(Damaged)?;
     let (leader, arrival) = match writer {
         Writer::Founder(leader) => (leader, None),

@@ -88,7 +88,7 @@ pub struct Settings {
     /// `SHOAL_TRANSPORT`
     pub transport: Transport,
     /// `SHOAL_VACANCIES`
-    pub vacancies: usize,
+    pub vacancies: Option<usize>,
     /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
     pub warnings: Vec<String>,
 }
@@ -464,13 +464,13 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_VACANCIES",
         takes: "a count from 1 to 1000",
-        default: "64",
+        default: "64, or twice the processes of the largest node",
         about: "How many nodes may join a job that has `SHOAL_JOIN_DIR`, over its whole life. Start-up fails unless every process has the same.",
         apply: |settings, text| {
             text.parse()
                 .ok()
                 .filter(|count| (1..=1000).contains(count))
-                .map(|count| settings.vacancies = count)
+                .map(|count| settings.vacancies = Some(count))
         },
     },
 ];
@@ -521,7 +521,7 @@ impl Default for Settings {
             timeouts: true,
             trace: None,
             transport: Transport::Auto(None),
-            vacancies: 64,
+            vacancies: None,
             warnings: Vec::new(),
         }
     }
@@ -598,8 +598,9 @@ impl Settings {
     }
 
     /// How many nodes may join the running job.
-    pub fn open_vacancies(&self) -> usize {
-        if self.join_directory.is_some() { self.vacancies } else { 0 }
+    pub fn open_vacancies(&self, room: usize) -> usize {
+        // Each process that is respawned takes one, and a whole node's may be.
+        if self.join_directory.is_some() { self.vacancies.unwrap_or((2 * room).clamp(64, 1000)) } else { 0 }
     }
 
     /// Longer than any job, and short enough to add to any instant.

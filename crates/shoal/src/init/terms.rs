@@ -33,7 +33,15 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
         ("SHOAL_SPARES", settings.spares.to_string()),
         ("SHOAL_TIMEOUTS", if settings.timeouts { "on" } else { "off" }.into()),
         ("SHOAL_TRANSPORT", settings.transport.to_string()),
-        ("SHOAL_VACANCIES", settings.open_vacancies().to_string()),
+        (
+            "SHOAL_VACANCIES",
+            settings
+                .vacancies
+                .filter(|_| settings.join_directory.is_some())
+                .map_or(if settings.join_directory.is_some() { "the default" } else { "0" }.into(), |it| {
+                    it.to_string()
+                }),
+        ),
     ]
 }
 

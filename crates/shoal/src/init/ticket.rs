@@ -50,7 +50,7 @@ pub struct Ticket {
     launch: Option<u64>,
     batch_job: Option<String>,
     spares: usize,
-    vacancies: usize,
+    vacancies: Option<usize>,
     /// The machine's parameters, as the launcher's store has them.
     pub machine: String,
     /// What rank 0 had on its standard input.

@@ -35,6 +35,8 @@ pub struct RealFabric {
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
     is_threaded: bool,
+    /// The program has promised to make one call at a time. One in Rust promises nothing.
+    is_serialized: bool,
     /// Off until start-up has measured the links, whose rates compression would flatter.
     may_compress: bool,
     compressor: Compressor,
@@ -84,6 +86,7 @@ impl RealFabric {
             started: Instant::now(),
             view: None,
             is_threaded: false,
+            is_serialized: false,
             may_compress: false,
             compressor: Compressor::default(),
             local_passes: 0,
@@ -130,9 +133,9 @@ impl RealFabric {
         self.node.node_memory().leases()
     }
 
-    /// Says that any of the program's threads may call at any time.
-    pub fn expect_threads(&mut self) {
-        self.is_threaded = true;
+    /// Says whether any of the program's threads may call at any time.
+    pub fn expect_threads(&mut self, is_threaded: bool) {
+        (self.is_threaded, self.is_serialized) = (is_threaded, !is_threaded);
     }
 
     /// Lets the engine compress frames for other nodes.
@@ -696,5 +699,12 @@ impl Control for RealFabric {
 
     fn has_other_callers(&self) -> bool {
         self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
+    }
+
+    /// A file's nonblocking calls are made by a thread of the library's.
+    fn is_sole_caller(&self) -> bool {
+        let has_no_threads = || shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1);
+        !shoal_os::process::is_library_thread(rustix::thread::gettid().as_raw_pid())
+            && (self.is_serialized || has_no_threads())
     }
 }

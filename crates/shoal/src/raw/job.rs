@@ -360,8 +360,8 @@ impl Job {
 
     /// Says that any thread may call at any time. While the program has several, a receive from any rank then outlasts
     /// the other ranks, since this one may yet send.
-    pub fn expect_threads(&self) {
-        self.runtime.with(|engine| engine.fabric().expect_threads());
+    pub fn expect_threads(&self, is_threaded: bool) {
+        self.runtime.with(|engine| engine.fabric().expect_threads(is_threaded));
     }
 
     /// Lets a request go on with nobody to take its result. If it fails, so does [`finalize`](Self::finalize).

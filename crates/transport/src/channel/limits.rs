@@ -488,3 +488,6 @@ const _: () = {
         &[CHECK_PERIOD, TICK.saturating_mul(2 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
     ));
 };
+
+/// A packet counts as lost once it has been missing at so many ticks in a row. On crowded cores one lies unread for longer than a tick.
+pub(super) const LOSS_TICKS: usize = 4;

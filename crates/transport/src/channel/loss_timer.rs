@@ -17,7 +17,7 @@ use shoal_wire::Process;
 
 use super::limits::{
     BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
-    LOSS_PROBES, LOSS_ROUND_TRIPS, LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
+    LOSS_PROBES, LOSS_ROUND_TRIPS, LOSS_TICKS, LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
 use super::{Channels, Context, Route};
@@ -31,6 +31,26 @@ pub struct Losses {
     pub packets: u64,
     /// The node that the latest was for.
     pub node: usize,
+}
+
+/// Tells lost packets from late ones, by a count of those that seem lost, which falls again when one turns up.
+#[derive(Default)]
+pub(super) struct LossCount {
+    /// That count at the last ticks.
+    recent: [i64; LOSS_TICKS],
+    counted: i64,
+}
+
+impl LossCount {
+    /// For each tick. Returns how many more are lost. Only as many count as have been missing at every recent tick, and one that
+    /// turns up after all is set against the next.
+    pub fn settle(&mut self, missing: i64) -> u32 {
+        self.recent.rotate_left(1);
+        self.recent[LOSS_TICKS - 1] = missing;
+        let more = (self.recent.into_iter().min().unwrap_or(0) - self.counted).max(0);
+        self.counted += more;
+        more as u32
+    }
 }
 
 impl<L, C> Context<L, C> {
@@ -88,8 +108,9 @@ pub(super) struct LossTimer {
     timeout_ns: Option<u64>,
     /// The running time at which the round trip was last asked for.
     measured_at: Option<Duration>,
-    /// How many lost packets of the stream were counted by then.
+    /// The most of the stream's packets that have seemed lost.
     lost_packets: u32,
+    losses: LossCount,
     /// When the last frame left, or the timer last ran out.
     started_ns: u64,
     /// How often it has run out since the last frame.
@@ -116,15 +137,17 @@ impl LossTimer {
         let least = LEAST_LOSS_TIMEOUT * (1 + cx.loss_clock.rivals);
         let timeout = round_trip.map(|time| factor * least.max(LOSS_ROUND_TRIPS * time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
-        if route.lane == Lane::Small
-            && let packets @ 1.. = cx.link.lost_packets(stream).saturating_sub(self.lost_packets)
-        {
-            self.lost_packets += packets;
-            cx.note_losses(route.peer, packets);
-            if timeout.is_some_and(|timeout| timeout < LOSSY_RESEND_TIMEOUT) {
-                cx.link.hasten_resending(stream, LOSSY_RESEND_TIMEOUT);
-            }
+        if route.lane == Lane::Bulk {
+            return;
         }
+        let missing = cx.link.lost_packets(stream);
+        if let packets @ 1.. = self.losses.settle(missing.into()) {
+            cx.note_losses(route.peer, packets);
+        }
+        if missing > self.lost_packets && timeout.is_some_and(|timeout| timeout < LOSSY_RESEND_TIMEOUT) {
+            cx.link.hasten_resending(stream, LOSSY_RESEND_TIMEOUT);
+        }
+        self.lost_packets = self.lost_packets.max(missing);
     }
 
     #[inline]

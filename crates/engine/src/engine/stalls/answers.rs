@@ -272,11 +272,13 @@ impl<F: Fabric> Engine<F> {
         self.worker.fabric.read(payload, &mut bytes);
         let Some((id, answer)) = decode::<(CommId, Answer)>(&bytes) else { return };
         match (self.comms.get(&id).map(|comm| comm.peer_table.group.rank_of(from)), answer) {
-            (_, Answer::Query(name)) => {
+            (_, Answer::Query(name, clues)) => {
                 self.worker.read_clock();
-                self.worker.health.deadlock_probes.hear_query(from, name, self.worker.clock);
+                self.worker.health.deadlock_probes.hear_query(from, name, clues, self.worker.clock);
             }
-            (_, Answer::Stuck(name)) => self.worker.health.deadlock_probes.hear_confirmation(from, name),
+            (_, Answer::Stuck { name, is_certain }) => {
+                self.worker.health.deadlock_probes.hear_confirmation(from, name, is_certain)
+            }
             (Some(Some(rank)), Answer::Rejected(roll_call)) => {
                 self.roll_calls.hear_of_invalid_create(roll_call, rank);
                 self.worker.requests.wake_all();

@@ -11,7 +11,7 @@
 //! however it is waited for and whatever is beside it. No correct program has such a member, so there is no
 //! cancellation to allow for.
 //!
-//! A wait for a live rank has no deadline, unless the [job](crate::JobConfig::message_deadline) sets one.
+//! A wait for a live rank fails only in a deadlock. It has no deadline, unless the [job](crate::JobConfig::message_deadline) sets one.
 
 use std::time::Duration;
 
@@ -76,8 +76,8 @@ impl<F: Fabric> Engine<F> {
                 }
             }
         }
-        if is_blocking {
-            self.look_for_deadlock(requests.clone(), None, is_one_of_several);
+        if is_blocking && self.look_for_deadlock(requests.clone(), None, is_one_of_several) {
+            return self.fail_for_deadlock(first);
         }
         if self.worker.is_idle_in(subject)
             && let Some((comm, request, failure)) =
@@ -96,9 +96,9 @@ impl<F: Fabric> Engine<F> {
         is_blocking: bool,
         mut found: Result<Option<Envelope>, Error>,
     ) -> Result<Option<Envelope>, Error> {
-        if is_blocking && found == Ok(None) {
-            self.look_for_deadlock(std::iter::empty(), Some((id, pattern.source)), false);
-        }
+        let is_deadlocked = is_blocking
+            && found == Ok(None)
+            && self.look_for_deadlock(std::iter::empty(), Some((id, pattern.source)), false);
         let (worker, comm, subject) = (
             &mut self.worker,
             &self.comms[&id],
@@ -106,7 +106,9 @@ impl<F: Fabric> Engine<F> {
         );
         let peer_table = &comm.peer_table;
         if found == Ok(None) {
-            let failure = if id != CommId::JOB && worker.is_overdue(subject, is_blocking) {
+            let failure = if is_deadlocked {
+                Some(peer_table.blame(pattern.source.unwrap_or(peer_table.rank), Cause::Deadlock))
+            } else if id != CommId::JOB && worker.is_overdue(subject, is_blocking) {
                 Some(peer_table.blame(pattern.source.unwrap_or(peer_table.rank), Cause::Overdue))
             } else {
                 let orphan =

@@ -11,7 +11,7 @@
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`deadlines`] | Ends waits for messages that last too long |
-//! | [`deadlocks`] | Proves that a wait can end only with a request whose peer has left |
+//! | [`deadlocks`] | Proves that a wait can never end, or only with a request whose peer has left |
 //! | [`long_lists`] | Finds failures among more requests than a wait can watch |
 
 mod answers;

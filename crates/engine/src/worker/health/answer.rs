@@ -7,7 +7,7 @@ use shoal_wire::{
     At, CommId, Fabric, FailedCreate, Failure, FaultFrame, Frame, Header, Process, RollCall, Tag,
 };
 
-use super::deadlock_probes::DeadlockProbeName;
+use super::deadlock_probes::{Clues, DeadlockProbeName};
 use crate::base::Finding;
 use crate::worker::Worker;
 use crate::worker::in_place::Lifetime;
@@ -48,9 +48,10 @@ pub(crate) enum Answer {
     /// The sender has rejected this `_from_group` call.
     Rejected(RollCall),
     /// The sender is stuck (`engine/stalls/deadlocks.rs`) waiting for the receiver, and asks whether that is stuck too.
-    Query(DeadlockProbeName),
-    /// The answer to `Query`: the sender is stuck, and so are all that it has had to ask.
-    Stuck(DeadlockProbeName),
+    Query(DeadlockProbeName, Clues),
+    /// The answer to `Query`: the sender is stuck, and so are all that it has had to ask. Unless that is certain, another
+    /// thread of one of them may yet end it.
+    Stuck { name: DeadlockProbeName, is_certain: bool },
 }
 
 impl<F: Fabric> Worker<F> {

@@ -49,6 +49,7 @@ impl<F: Fabric> Worker<F> {
         self.health.anybody_spent
             || self.config.message_deadline.is_some()
             || self.health.deadlock_probes.is_any_open()
+            || self.health.deadlock_probes.stale_history == Some(self.requests.history())
     }
 
     /// How long the caller has waited for `subject` in this manner, counted from the first call.

@@ -15,7 +15,7 @@ use shoal_plan::Rank;
 use shoal_wire::{CommId, Fabric, Process, RangeSet};
 
 pub(crate) use self::answer::{Answer, CreateQuery, CreateQuestion, Retraction};
-pub(crate) use self::deadlock_probes::{DeadlockProbe, DeadlockProbeName, DeadlockProbes, Joined};
+pub(crate) use self::deadlock_probes::{Clues, DeadlockProbe, DeadlockProbeName, DeadlockProbes, Joined};
 pub(crate) use self::message_deadlines::{Manner, MessageDeadlines, Subject};
 pub(crate) use self::outages::Outages;
 pub(crate) use self::revocations::Revocations;

@@ -1,9 +1,10 @@
 //! A wait for any of several messages fails the one whose peer has finalized, if and only if the others can never come.
+//! And a wait that is certain never to end fails.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Engine, SendMode};
+use shoal_engine::{Engine, Invocation, Outcome, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -209,4 +210,86 @@ fn a_receive_from_any_of_very_many_ranks_may_begin_a_survey() {
         caller.run(Engine::finalize).await.unwrap();
     };
     Simulation::new(&Setup::new(&Layout::block(&[38; 4]), 0), program).run(30 * SECOND);
+}
+
+/// What each of three ranks' calls has ended in, if that is an error, and when the first has.
+fn endings(
+    seed: u64,
+    call: impl AsyncFn(&Caller, [CommId; 2]) -> Result<(), shoal_engine::Error>,
+) -> (Vec<String>, Duration) {
+    let (errors, first_at) = (std::cell::RefCell::new(Vec::new()), Cell::new(None));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let Ok(Outcome::Created(other)) = caller.run(|engine| engine.duplicate(world)).await else {
+            panic!("no duplicate")
+        };
+        if let Err(error) = call(&caller, [world, other]).await {
+            errors.borrow_mut().push(error.to_string());
+            first_at.set(first_at.get().or(Some(caller.now())));
+            caller.with(|engine| engine.revoke_all());
+        }
+        let _ = caller.run(Engine::finalize).await;
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1]), seed), program).run(200 * SECOND);
+    (errors.into_inner(), first_at.get().unwrap_or_default())
+}
+
+async fn take(caller: &Caller, comm: CommId, from: Rank) -> Result<(), shoal_engine::Error> {
+    caller.finish(caller.receive(comm, Some(from), None, 1)).await.map(drop)
+}
+
+async fn give(caller: &Caller, comm: CommId, to: Rank) -> Result<(), shoal_engine::Error> {
+    caller.finish(caller.send(comm, to, 0, vec![7], SendMode::Synchronous)).await.map(drop)
+}
+
+async fn meet(caller: &Caller, comm: CommId) -> Result<(), shoal_engine::Error> {
+    let barrier = Invocation { call: shoal_plan::Call::BARRIER, input: None, output: None, operator: None };
+    caller.run(|engine| engine.collective(comm, barrier)).await.map(drop)
+}
+
+#[test]
+fn a_certain_deadlock_is_an_error_within_30_s() {
+    for seed in 0..10 {
+        let all = [
+            endings(seed, async |caller, [world, _]| take(caller, world, (caller.me() + 1) % 3).await),
+            endings(seed, async |caller, [world, _]| give(caller, world, (caller.me() + 1) % 3).await),
+            endings(seed, async |caller, [world, _]| match caller.me() {
+                2 => take(caller, world, 0).await,
+                _ => meet(caller, world).await,
+            }),
+            endings(seed, async |caller, comms| meet(caller, comms[caller.me() % 2]).await),
+        ];
+        for (errors, first_at) in all {
+            let is_in_time = (20 * SECOND..30 * SECOND).contains(&first_at);
+            assert!(is_in_time && errors[0].contains("deadlock"), "{errors:?} at {first_at:?}");
+        }
+    }
+}
+
+#[test]
+fn waits_that_a_computing_rank_ends_are_no_deadlock_however_long() {
+    for seed in 0..40 {
+        let late = (seed % 3) as Rank;
+        let (errors, _) = endings(seed, async |caller, [world, other]| {
+            let (turn, [next, previous]) =
+                ((caller.me() + 3 - late) % 3, [1, 2].map(|it| (caller.me() + it) % 3));
+            let delay = if turn == 0 { Duration::from_millis(19_000 + 700 * seed) } else { Duration::ZERO };
+            // A chain of messages, and then one rank that keeps a collective waiting for a message.
+            caller.compute(delay).await;
+            if turn > 0 {
+                take(caller, world, previous).await?;
+            }
+            if turn < 2 {
+                give(caller, world, next).await?;
+            }
+            caller.compute(delay).await;
+            match turn {
+                0 => give(caller, world, next).await?,
+                1 => take(caller, world, previous).await?,
+                _ => {}
+            }
+            meet(caller, other).await
+        });
+        assert!(errors.is_empty(), "{errors:?}");
+    }
 }

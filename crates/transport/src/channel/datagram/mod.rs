@@ -32,6 +32,7 @@ use super::limits::{
     DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_BYTES, DIALOGUE_DATAGRAMS,
     EARLY_DATAGRAMS, TOLERATED_MISSES, UNASKED_DATAGRAMS,
 };
+use super::loss_timer::LossCount;
 use super::path::Path;
 use super::record::{ACK_NOW, DATAGRAM, PREFIX_BYTES, Prefix, is_before};
 use super::state::Channel;
@@ -91,8 +92,8 @@ pub(super) struct Datagrams {
     awaited_bytes: Option<u64>,
     /// The peer's datagrams whose copies came first, less those that arrived and were of no use.
     pub absent: i32,
-    /// How many were absent at the last tick.
-    overdue: i32,
+    /// How many of those count as lost.
+    losses: LossCount,
 }
 
 impl Datagrams {
@@ -108,14 +109,6 @@ impl Datagrams {
         if self.miss_debt > TOLERATED_MISSES * DATAGRAMS_PER_MISS {
             (self.miss_debt, self.paused_until) = (0, running + DATAGRAM_PAUSE);
         }
-    }
-
-    /// For each tick. A datagram may only be late or unread, so it is lost once it has been absent for a whole tick.
-    fn take_losses(&mut self) -> u32 {
-        let lost = self.absent.clamp(0, self.overdue);
-        self.absent = (self.absent - lost).max(0);
-        self.overdue = self.absent;
-        lost as u32
     }
 
     #[inline]
@@ -238,7 +231,7 @@ impl<S> Channel<S> {
     /// repaired or reported before a lost datagram needs it.
     pub(super) fn check_fallback(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let Some(open) = &mut self.connection else { return };
-        if let lost @ 1.. = open.datagrams.take_losses() {
+        if let lost @ 1.. = open.datagrams.losses.settle(open.datagrams.absent.into()) {
             cx.note_losses(self.route.peer, lost);
         }
         if let Some(bytes) = open.datagrams.awaited_bytes.take()
