@@ -12,8 +12,9 @@ use crate::code::Code;
 use crate::disk::run_name;
 use crate::error::{Result, fail};
 use crate::image::Label;
+use crate::inventory::Inventory;
 use crate::ledger::{Progress, Record};
-use crate::memory::{Inventory, Memory};
+use crate::memory::Memory;
 use crate::moves::Mover;
 use crate::partners::Partners;
 use crate::proof::Proof;
@@ -59,9 +60,9 @@ impl<'job> Checkpoints<'job> {
         let run = link::job_id().expect("the loop runs under a keeper");
         Ok(Self {
             latest: Label { run, number: 0, pass: comm.job_id(), ranks: comm.size() as u64 },
+            partners: Partners::new(comm.layout(), &vec![[0; 2]; comm.layout().nodes()]),
             comm,
             progress: Record::open(Progress::NAME)?,
-            partners: Partners::default(),
             memory: Memory::open()?,
             saver: Saver::new(&settings, run)?,
             arrays: Arrays::default(),
@@ -262,10 +263,10 @@ impl<'job> Checkpoints<'job> {
         self.code.meet(&self.comm)?;
         self.mover.meet(&self.comm)?;
         self.code.check_libraries()?;
-        let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= confirmed);
+        let inventory = Inventory::take(&self.comm, &self.memory)?.filter(|it| it.number >= confirmed);
         let of_confirmed = self.memory.images().iter().find(|image| image.number() == confirmed);
         let lost_pass = of_confirmed.map_or(0, |image| image.header.label.pass);
-        self.latest.number = inventory.as_ref().map_or(0, |it| it.number());
+        self.latest.number = inventory.as_ref().map_or(0, |it| it.number);
         self.memory.keep_only(|number| number <= self.latest.number)?;
         self.progress.change(|progress| progress.checked = self.latest.number)?;
         match inventory {
@@ -288,7 +289,7 @@ impl<'job> Checkpoints<'job> {
 
     /// Mends the checkpoint that was chosen. It takes the place of the confirmed one, whose lost copies are not made again.
     fn adopt(&mut self, inventory: &Inventory) -> Result {
-        self.memory.repair(&self.comm, &self.partners, inventory)?;
+        inventory.repair(&self.comm, &mut self.memory, &self.partners)?;
         if (1..self.latest.number).contains(&self.progress.confirmed) {
             if inventory.lacks_copies {
                 self.memory.finish_copies()?;

@@ -82,11 +82,11 @@ fn differing(comm: &Communicator, own: Vec<(&Path, u64)>) -> Result<BTreeSet<u64
 
 /// The words of all ranks.
 fn gather(comm: &Communicator, own: &[u64]) -> Result<Vec<u64>> {
-    let (mut all, mut counts) = (vec![0; comm.allreduce_one(own.len(), Operation::Sum)?], Vec::new());
+    let (mut all, mut start) = (vec![0; comm.allreduce_one(own.len(), Operation::Sum)?], [0]);
     if !all.is_empty() {
-        counts.resize(comm.size(), 0);
-        comm.allgather(&[own.len()], &mut counts)?;
-        comm.allgatherv(own, &mut all, &counts)?;
+        comm.exscan(&[own.len()], &mut start, Operation::Sum)?;
+        all[start[0]..][..own.len()].copy_from_slice(own);
+        comm.allreduce(InPlace, &mut all, Operation::Max)?;
     }
     Ok(all)
 }

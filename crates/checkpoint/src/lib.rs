@@ -34,6 +34,7 @@ mod disk;
 mod error;
 mod files;
 mod image;
+mod inventory;
 mod keeping;
 mod ledger;
 mod limits;

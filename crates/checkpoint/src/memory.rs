@@ -4,7 +4,6 @@
 //! published and the checksum holds. A rank's own image is published once its commit has been accepted. A copy is published
 //! before it comes, so that it counts from its last byte on.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -12,7 +11,6 @@ use std::sync::Arc;
 use shoal::link::shelf;
 use shoal::{Communicator, Rank, Shipment};
 use shoal_os::slot::{Slot, Tag};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::error::{Result, fail};
 use crate::image::Image;
@@ -38,27 +36,11 @@ pub struct Memory<'job> {
     idle_slots: Vec<Slot>,
 }
 
-/// Says that a rank has an image, whole and checked.
-#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
-#[repr(C)]
-struct Holding {
-    number: u64,
-    owner: Rank,
-    holder: Rank,
-    bytes: usize,
-}
-
-/// Who has the images of one checkpoint, by their owners' ranks. None is missing.
-pub struct Inventory {
-    by_owner: Vec<Vec<Holding>>,
-    /// A fault has cut some of its copies short, so the checkpoint before it has more.
-    pub lacks_copies: bool,
-}
-
-impl Inventory {
-    pub fn number(&self) -> u64 {
-        self.by_owner[0][0].number
-    }
+/// An image of `owner` that goes to another rank, or comes from one.
+#[derive(Clone, Copy)]
+pub struct Leg {
+    pub owner: Rank,
+    pub peer: Rank,
 }
 
 impl<'job> Memory<'job> {
@@ -123,38 +105,52 @@ impl<'job> Memory<'job> {
 
     /// Keeps this rank's new image, and starts its copy on the way. All ranks call it.
     pub fn add(&mut self, comm: &Communicator<'job>, partners: &Partners, image: Image) -> Result {
-        let (me, number, mut bytes) = (comm.rank(), image.number(), [image.bytes.len()]);
+        let (me, number) = (comm.rank(), image.number());
         image.bytes.publish(tag(number, me));
         self.images.push(image);
-        let mut moves = Vec::new();
-        if partners.of(me) != me {
-            comm.send(&bytes, partners.of(me), 0)?;
-            moves.push((Holding { number, owner: me, holder: me, bytes: bytes[0] }, partners.of(me)));
-        }
-        for ward in partners.wards_of(me) {
-            comm.receive(&mut bytes, ward, 0)?;
-            moves.push((Holding { number, owner: ward, holder: ward, bytes: bytes[0] }, me));
-        }
-        self.start_copies(comm, moves.into_iter())
+        self.copy_to_partners(comm, partners, number, |_| true)
     }
 
-    /// Starts copying each image to the rank beside it. Those that do not concern this rank may be left out.
-    fn start_copies(
+    /// Starts copying the images of the ranks that are `wanted`, from them to their partners. All ranks call it.
+    pub fn copy_to_partners(
         &mut self,
         comm: &Communicator<'job>,
-        moves: impl Iterator<Item = (Holding, Rank)>,
+        partners: &Partners,
+        number: u64,
+        is_wanted: impl Fn(Rank) -> bool,
     ) -> Result {
-        let (mut sends, mut receives) = (Vec::new(), Vec::new());
-        for (Holding { number, owner, holder, bytes }, to) in moves {
-            if holder == comm.rank() {
-                sends.push((to, self.image(number, owner).expect("this rank has listed it").bytes.clone()));
-            } else if to == comm.rank() {
-                let mut space = self.slot(bytes)?;
-                // Without its checksum, the image that was here cannot come back to life.
-                space[bytes - size_of::<u64>()..].fill(0);
-                space.publish(tag(number, owner));
-                receives.push((holder, space));
-            }
+        let own = Leg { owner: comm.rank(), peer: partners.of(comm.rank()) };
+        let outgoing = Some(own).filter(|it| it.peer != it.owner && is_wanted(it.owner));
+        let wards = partners.wards_of(comm.rank()).filter(|&ward| is_wanted(ward));
+        self.start_copies(
+            comm,
+            number,
+            outgoing.as_slice(),
+            &Vec::from_iter(wards.map(|it| Leg { owner: it, peer: it })),
+        )
+    }
+
+    /// Starts copying images of checkpoint `number`. All ranks call it.
+    pub fn start_copies(
+        &mut self,
+        comm: &Communicator<'job>,
+        number: u64,
+        outgoing: &[Leg],
+        incoming: &[Leg],
+    ) -> Result {
+        let (mut sends, mut receives, mut bytes) = (Vec::new(), Vec::new(), [0]);
+        for &Leg { owner, peer } in outgoing {
+            let image = self.image(number, owner).expect("this rank has listed it").bytes.clone();
+            comm.send(&[image.len()], peer, 0)?;
+            sends.push((peer, image));
+        }
+        for &Leg { owner, peer } in incoming {
+            comm.receive(&mut bytes, peer, 0)?;
+            let mut space = self.slot(bytes[0])?;
+            // Without its checksum, the image that was here cannot come back to life.
+            space[bytes[0] - size_of::<u64>()..].fill(0);
+            space.publish(tag(number, owner));
+            receives.push((peer, space));
         }
         self.arriving = Some(comm.ship(sends, receives));
         Ok(())
@@ -170,52 +166,6 @@ impl<'job> Memory<'job> {
             }
         }
         Ok(())
-    }
-
-    /// The latest checkpoint of which every image is left somewhere. All ranks call it, and get the same.
-    pub fn take_inventory(&self, comm: &Communicator) -> Result<Option<Inventory>> {
-        let own = Vec::from_iter(self.images.iter().map(|image| Holding {
-            number: image.number(),
-            owner: image.header.rank,
-            holder: comm.rank(),
-            bytes: image.bytes.len(),
-        }));
-        let mut counts = vec![0; comm.size()];
-        comm.allgather(&[own.len()], &mut counts)?;
-        let mut all = vec![Holding::default(); counts.iter().sum()];
-        comm.allgatherv(&own, &mut all, &counts)?;
-
-        let numbers: BTreeSet<_> = all.iter().map(|holding| holding.number).collect();
-        let copies = |number| all.iter().filter(|holding| holding.number == number).count();
-        Ok(numbers.into_iter().rev().find_map(|number| {
-            let mut by_owner = vec![Vec::new(); comm.size()];
-            for holding in all.iter().filter(|holding| holding.number == number) {
-                by_owner[holding.owner].push(*holding);
-            }
-            let lacks_copies = copies(number) < copies(number - 1);
-            by_owner
-                .iter()
-                .all(|holdings| !holdings.is_empty())
-                .then_some(Inventory { by_owner, lacks_copies })
-        }))
-    }
-
-    /// Brings each rank its own image, and then starts copies of those that one blow could take. All ranks call it.
-    pub fn repair(
-        &mut self,
-        comm: &Communicator<'job>,
-        partners: &Partners,
-        inventory: &Inventory,
-    ) -> Result {
-        let homeless =
-            inventory.by_owner.iter().filter(|holdings| holdings.iter().all(|it| it.holder != it.owner));
-        self.start_copies(comm, homeless.map(|holdings| (holdings[0], holdings[0].owner)))?;
-        self.finish_copies()?;
-
-        let is_safe = |it: &Holding| comm.size() == 1 || partners.are_apart(it.holder, it.owner);
-        let exposed =
-            inventory.by_owner.iter().filter(|holdings| !holdings.iter().any(is_safe)).map(|it| it[0]);
-        self.start_copies(comm, exposed.map(|it| (Holding { holder: it.owner, ..it }, partners.of(it.owner))))
     }
 }
 

@@ -10,17 +10,19 @@
 //! ```
 //!
 //! Then every rank has one ward. Only if a domain has more than half of the ranks do the others have several.
+//! The line is kept node by node, so its size does not grow with the ranks of a node.
 
 use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use shoal::{Communicator, Rank};
+use shoal::{Communicator, InPlace, Operation, Rank};
+use shoal_plan::{Layout, Node};
 
 use crate::error::Result;
 use crate::image::checksum;
 
-/// Labels of a rank's rack and of its node.
+/// Labels of a node's rack and of its host.
 pub type Place = [u64; 2];
 
 /// The same for all processes of one machine, until it starts again.
@@ -28,11 +30,15 @@ pub fn kernel_label() -> u64 {
     checksum(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default())
 }
 
-#[derive(Default)]
 pub struct Partners {
-    /// Each rank's domain, which is known by its lowest rank.
-    domains: Vec<Rank>,
-    partners: Vec<Rank>,
+    layout: Layout,
+    /// Each node's domain, which is known by its first node. It is empty if each rank is a domain.
+    domains: Vec<Node>,
+    /// The nodes in the order of the line, and where each node begins in that.
+    line: Vec<Node>,
+    starts: Vec<usize>,
+    /// The ranks of the largest domain, which comes first.
+    most: usize,
 }
 
 impl Partners {
@@ -41,70 +47,90 @@ impl Partners {
     /// A process that was respawned or has joined is a node of its own, but is lost with its host, whatever that is called. So
     /// nodes are known by the first of these in which any differ: their kernel, their network namespace, their name.
     pub fn choose(comm: &Communicator, rack: Option<&str>) -> Result<Self> {
-        let own = [
-            checksum(rack.unwrap_or_default().as_bytes()),
-            kernel_label(),
-            fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino()),
-            checksum(comm.node_name().as_bytes()),
-        ];
-        let mut labels = vec![[0; 4]; comm.size()];
-        comm.allgather(&own, labels.as_flattened_mut())?;
-        let layout = comm.layout();
-        let of_node = |node| (node, labels[layout.rank_at(node, 0)]);
-        Ok(Self::by_labels(&Vec::from_iter((0..layout.size()).map(|rank| of_node(layout.node_of(rank))))))
+        let (layout, rank) = (comm.layout(), comm.rank());
+        let mut labels = vec![[0; 4]; layout.nodes()];
+        if layout.local_of(rank) == 0 {
+            labels[layout.node_of(rank)] = [
+                checksum(rack.unwrap_or_default().as_bytes()),
+                kernel_label(),
+                fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino()),
+                checksum(comm.node_name().as_bytes()),
+            ];
+        }
+        comm.allreduce(InPlace, labels.as_flattened_mut(), Operation::Max)?;
+        Ok(Self::by_labels(layout, &labels))
     }
 
-    /// Takes each rank's node, and that node's labels. One that could not be read is 0, and tells nothing.
-    fn by_labels(ranks: &[(usize, [u64; 4])]) -> Self {
+    /// Takes each node's labels. One that could not be read is 0, and tells nothing.
+    fn by_labels(layout: &Layout, nodes: &[[u64; 4]]) -> Self {
         let kind = (1..4).find(|&kind| {
-            let mut labels = ranks.iter().map(|(_, labels)| labels[kind]);
-            labels.clone().all(|label| label != 0) && labels.any(|label| label != ranks[0].1[kind])
+            let mut labels = nodes.iter().map(|labels| labels[kind]);
+            labels.clone().all(|label| label != 0) && labels.any(|label| label != nodes[0][kind])
         });
         let places =
-            ranks.iter().map(|&(node, labels)| [labels[0], kind.map_or(node as u64, |kind| labels[kind])]);
-        Self::new(&Vec::from_iter(places))
+            (0..).zip(nodes).map(|(node, labels)| [labels[0], kind.map_or(node, |kind| labels[kind])]);
+        Self::new(layout, &Vec::from_iter(places))
     }
 
-    fn new(places: &[Place]) -> Self {
-        let size = places.len();
-        let [racks, nodes] = [0, 1].map(|level| {
-            let mut lowest = HashMap::new();
-            Vec::from_iter((0..size).map(|rank| *lowest.entry(places[rank][level]).or_insert(rank)))
+    pub fn new(layout: &Layout, places: &[Place]) -> Self {
+        let [racks, hosts] = [0, 1].map(|level| {
+            let mut first = HashMap::new();
+            Vec::from_iter((0..places.len()).map(|node| *first.entry(places[node][level]).or_insert(node)))
         });
-        let has_several = |domains: &Vec<Rank>| domains.iter().any(|&domain| domain > 0);
-        let domains =
-            [racks, nodes.clone()].into_iter().find(has_several).unwrap_or_else(|| (0..size).collect());
+        let has_several = |domains: &&Vec<Node>| domains.iter().any(|&domain| domain > 0);
+        let domains = [&racks, &hosts].into_iter().find(has_several).cloned().unwrap_or_default();
 
-        let mut members = vec![0; size];
-        for &domain in &domains {
-            members[domain] += 1;
+        let (mut members, mut line) = (vec![0; places.len()], Vec::from_iter(0..places.len()));
+        for (node, &domain) in domains.iter().enumerate() {
+            members[domain] += layout.locals(node);
         }
-        let largest = (0..size).rev().max_by_key(|&domain| members[domain]).expect("there is a rank");
-        let most = members[largest];
-        let mut line: Vec<Rank> = (0..size).collect();
-        line.sort_by_key(|&rank| (domains[rank] != largest, domains[rank], nodes[rank]));
+        let largest =
+            line.iter().copied().rev().max_by_key(|&domain| members[domain]).expect("there is a node");
+        line.sort_by_key(|&node| domains.get(node).map(|&domain| (domain != largest, domain, hosts[node])));
+        let (mut starts, mut end) = (vec![0; places.len()], 0);
+        for &node in &line {
+            starts[node] = end;
+            end += layout.locals(node);
+        }
+        Self { layout: layout.clone(), domains, line, starts, most: members[largest].max(1) }
+    }
 
-        let shift = most * (size / 2 / most).max(1);
-        let mut partners = vec![0; size];
-        for (place, &rank) in line.iter().enumerate() {
-            let place = if place < most { place % (size - most).max(1) } else { place };
-            partners[rank] = line[(place + shift) % size];
-        }
-        Self { domains, partners }
+    fn place_of(&self, rank: Rank) -> usize {
+        self.starts[self.layout.node_of(rank)] + self.layout.local_of(rank)
+    }
+
+    fn rank_at(&self, place: usize) -> Rank {
+        let node = self.line[self.line.partition_point(|&node| self.starts[node] <= place) - 1];
+        self.layout.rank_at(node, place - self.starts[node])
+    }
+
+    fn shift(&self) -> usize {
+        self.most * (self.layout.size() / 2 / self.most).max(1)
+    }
+
+    /// How many ranks are outside the largest domain. The places of that wrap round after so many.
+    fn rest(&self) -> usize {
+        (self.layout.size() - self.most).max(1)
     }
 
     /// In a job of one, it is the rank itself.
     pub fn of(&self, rank: Rank) -> Rank {
-        self.partners[rank]
+        let place = self.place_of(rank);
+        let place = if place < self.most { place % self.rest() } else { place };
+        self.rank_at((place + self.shift()) % self.layout.size())
     }
 
     pub fn wards_of(&self, rank: Rank) -> impl Iterator<Item = Rank> {
-        (0..self.partners.len()).filter(move |&ward| ward != rank && self.of(ward) == rank)
+        let size = self.layout.size();
+        let first = (self.place_of(rank) + size - self.shift()) % size;
+        let places = (first..self.most.max(first + 1)).step_by(self.rest());
+        places.map(|place| self.rank_at(place)).filter(move |&ward| ward != rank && self.of(ward) == rank)
     }
 
     /// Whether no one blow takes both.
     pub fn are_apart(&self, one: Rank, other: Rank) -> bool {
-        self.domains[one] != self.domains[other]
+        let domain = |rank| self.domains.get(self.layout.node_of(rank)).copied().unwrap_or(rank);
+        domain(one) != domain(other)
     }
 }
 
@@ -115,10 +141,9 @@ mod tests {
     #[test]
     fn a_newcomer_is_paired_off_its_own_host_whatever_its_name() {
         // Ranks 1 and 5 have joined the two hosts, under one name.
-        let (nodes, names) = ([0, 2, 0, 0, 1, 3, 1, 1], [1, 3, 1, 1, 2, 3, 2, 2]);
-        let ranks =
-            Vec::from_iter((0..8).map(|rank| (nodes[rank], [0, 1 + rank as u64 / 4, 1, names[rank]])));
-        let partners = Partners::by_labels(&ranks);
+        let layout = Layout::new([0, 1, 0, 0, 2, 3, 2, 2]);
+        let partners =
+            Partners::by_labels(&layout, &[[0, 1, 1, 1], [0, 1, 1, 3], [0, 2, 1, 2], [0, 2, 1, 3]]);
         assert!((0..8).all(|rank| partners.of(rank) / 4 != rank / 4));
     }
 
@@ -130,13 +155,19 @@ mod tests {
                 let most =
                     (0..4).map(|label| labels.iter().filter(|&&it| it == label).count()).max().unwrap();
                 let rest = labels.len() - most;
-                let as_nodes = labels.iter().map(|&node| [0, node]).collect();
+                let (shared, apart) =
+                    (Layout::new(labels.iter().map(|&it| it as usize)), Layout::new(0..labels.len()));
+                let as_nodes = (0..shared.nodes() as u64).map(|node| [0, node]).collect();
+                let as_hosts = labels.iter().map(|&host| [0, host]).collect();
                 let as_racks = labels.iter().zip(0..).map(|(&rack, node)| [rack, node]).collect();
-                for places in [as_nodes, as_racks] as [Vec<Place>; 2] {
-                    let partners = Partners::new(&places);
+                for (layout, places) in
+                    [(&shared, as_nodes), (&apart, as_hosts), (&apart, as_racks)] as [(_, Vec<Place>); 3]
+                {
+                    let partners = Partners::new(layout, &places);
                     for rank in 0..labels.len() {
                         assert_ne!(partners.of(rank), rank, "{places:?}");
                         assert!(rest == 0 || labels[partners.of(rank)] != labels[rank], "{places:?}");
+                        assert!(partners.wards_of(partners.of(rank)).any(|ward| ward == rank), "{places:?}");
                         let bound = if rest == 0 { 1 } else { most.div_ceil(rest) };
                         assert!(partners.wards_of(rank).count() <= bound, "{places:?}");
                     }

@@ -1,0 +1,98 @@
+//! Finding the latest checkpoint of which every image is left, and mending it.
+//!
+//! The ranks share a bit for each rank, and a word for each that lacks its own image. Nobody learns who holds what beyond that.
+
+use shoal::{Communicator, InPlace, Operation, Rank};
+
+use crate::error::Result;
+use crate::memory::{Leg, Memory};
+use crate::partners::Partners;
+
+/// A checkpoint of which no image is missing.
+pub struct Inventory {
+    pub number: u64,
+    /// A fault has cut some of its copies short, so the checkpoint before it has more.
+    pub lacks_copies: bool,
+}
+
+/// A set of ranks.
+struct Bits(Vec<u64>);
+
+impl Bits {
+    /// All that any rank lists. All ranks call it.
+    fn union(comm: &Communicator, own: impl Iterator<Item = Rank>) -> Result<Self> {
+        let mut words = vec![0u64; comm.size().div_ceil(64)];
+        for rank in own {
+            words[rank / 64] |= 1 << (rank % 64);
+        }
+        comm.allreduce(InPlace, &mut words, Operation::BitOr)?;
+        Ok(Self(words))
+    }
+
+    fn has(&self, rank: Rank) -> bool {
+        self.0[rank / 64] >> (rank % 64) & 1 == 1
+    }
+
+    /// How many there are below `rank`.
+    fn count_below(&self, rank: Rank) -> usize {
+        let (whole, rest) = self.0.split_at(rank / 64);
+        let part = rest.first().map_or(0, |word| word & ((1 << (rank % 64)) - 1));
+        whole.iter().chain([&part]).map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+/// The ranks whose images of checkpoint `number` this rank has.
+fn owners(memory: &Memory, number: u64) -> impl Iterator<Item = Rank> {
+    memory.images().iter().filter(move |image| image.number() == number).map(|image| image.header.rank)
+}
+
+impl Inventory {
+    /// All ranks call it, and get the same.
+    pub fn take(comm: &Communicator, memory: &Memory) -> Result<Option<Self>> {
+        let mut number = u64::MAX;
+        loop {
+            let earlier = memory.images().iter().map(|image| image.number()).filter(|&it| it < number).max();
+            number = comm.allreduce_one(earlier.unwrap_or(0), Operation::Max)?;
+            if number == 0 {
+                return Ok(None);
+            } else if Bits::union(comm, owners(memory, number))?.count_below(comm.size()) == comm.size() {
+                let mut copies = [number, number - 1].map(|it| owners(memory, it).count());
+                comm.allreduce(InPlace, &mut copies, Operation::Sum)?;
+                return Ok(Some(Self { number, lacks_copies: copies[0] < copies[1] }));
+            }
+        }
+    }
+
+    /// Brings each rank its own image, and then starts copies of those that one blow could take. All ranks call it.
+    pub fn repair<'job>(
+        &self,
+        comm: &Communicator<'job>,
+        memory: &mut Memory<'job>,
+        partners: &Partners,
+    ) -> Result {
+        self.bring_home(comm, memory)?;
+        let is_safe = |&owner: &Rank| partners.are_apart(comm.rank(), owner);
+        let safe = Bits::union(comm, owners(memory, self.number).filter(is_safe))?;
+        memory.copy_to_partners(comm, partners, self.number, |owner| !safe.has(owner))
+    }
+
+    /// The lowest rank that has an image sends it to an owner that lacks it.
+    fn bring_home<'job>(&self, comm: &Communicator<'job>, memory: &mut Memory<'job>) -> Result {
+        let (me, number) = (comm.rank(), self.number);
+        let homeless = Bits::union(comm, memory.image(number, me).is_none().then_some(me).into_iter())?;
+        let mut held = Vec::from_iter(owners(memory, number).filter(|&owner| homeless.has(owner)));
+        held.sort_unstable();
+        held.dedup();
+        let mut senders = vec![u32::MAX; homeless.count_below(comm.size())];
+        for &owner in &held {
+            senders[homeless.count_below(owner)] = me as u32;
+        }
+        comm.allreduce(InPlace, &mut senders, Operation::Min)?;
+        let sender_to = |owner| senders[homeless.count_below(owner)] as Rank;
+        let outgoing =
+            held.into_iter().filter(|&owner| sender_to(owner) == me).map(|owner| Leg { owner, peer: owner });
+        let incoming = homeless.has(me).then(|| Leg { owner: me, peer: sender_to(me) });
+        memory.start_copies(comm, number, &Vec::from_iter(outgoing), incoming.as_slice())?;
+        memory.finish_copies()
+    }
+}
