@@ -220,7 +220,8 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let mut environment = outputs.environment()?;
     environment.extend(restarts.environment());
     environment.extend(rehearse.then(rehearsal));
-    let respawns = if joining.respawn { settings.vacancies } else { 0 };
+    let largest_node = cluster.shape()?.0.iter().copied().max().unwrap_or(0);
+    let respawns = if joining.respawn { settings.vacancies_for(largest_node) } else { 0 };
     environment.extend(joining::environment(&settings, respawns));
     environment.extend(departure.is_some().then(|| Departure::name_command(&programs)));
     let ending_mark = joining::ending_mark(&settings);

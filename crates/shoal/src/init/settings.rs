@@ -599,8 +599,12 @@ impl Settings {
 
     /// How many nodes may join the running job.
     pub fn open_vacancies(&self, room: usize) -> usize {
-        // Each process that is respawned takes one, and a whole node's may be.
-        if self.join_directory.is_some() { self.vacancies.unwrap_or((2 * room).clamp(64, 1000)) } else { 0 }
+        if self.join_directory.is_some() { self.vacancies_for(room) } else { 0 }
+    }
+
+    /// `SHOAL_VACANCIES`, if the largest node has `room` processes. Each that is respawned takes one, and a whole node's may be.
+    pub fn vacancies_for(&self, room: usize) -> usize {
+        self.vacancies.unwrap_or((2 * room).clamp(64, 1000))
     }
 
     /// Longer than any job, and short enough to add to any instant.

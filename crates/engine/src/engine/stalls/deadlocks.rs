@@ -68,7 +68,7 @@ impl<F: Fabric> Engine<F> {
         probe: Probe,
         has_several: bool,
     ) -> bool {
-        let (worker, now) = (&mut self.worker, self.worker.clock);
+        let (now, worker) = (self.worker.clock, &mut self.worker);
         let (deadlock_probes, me) = (&mut worker.health.deadlock_probes, worker.config.me);
         let idle_for = now - deadlock_probes.idle_since;
         if deadlock_probes.history != worker.requests.history() || idle_for < DEADLOCK_PROBE_DELAY {
