@@ -103,7 +103,7 @@ impl Mover {
     ) -> Result<Option<Motion>> {
         let (layout, first) = (comm.layout(), comm.layout().rank_at(case.node, 0));
         let name = name_of_node(comm, first)?;
-        let largest = (0..layout.nodes()).map(|node| layout.ranks_on(node).count()).max().unwrap_or(0);
+        let largest = layout.most_locals();
         let recruits = count_recruits(comm, &name, layout.ranks_on(case.node).count(), largest)?;
         let objection = objection.or((!self.may_replace).then_some("SHOAL_REPLACE_SLOW_NODES is off"));
         let objection: Option<String> = share(comm, &objection.map(String::from), 0)?;

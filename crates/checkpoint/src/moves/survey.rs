@@ -48,12 +48,14 @@ impl Meter {
         let Some(Reading { vitals: then, starved }) = self.resumed.take() else { return };
         let now = Reading::take(comm);
         self.latest = now.vitals;
-        // A pause inside a call is taken off twice, which can only excuse a node.
-        let absent = (self.latest.inside - then.inside) + (self.latest.paused - then.paused);
+        // A pause inside a call is taken off twice, which can only excuse a node. The recorder scales its ticks anew at each
+        // reading, so its times may fall a little.
+        let absent =
+            self.latest.inside.saturating_sub(then.inside) + self.latest.paused.saturating_sub(then.paused);
         self.computing += self.latest.age.saturating_sub(then.age + absent);
         self.starved += now.starved.saturating_sub(starved);
-        self.calls += self.latest.calls - then.calls + 1;
-        self.polls += self.latest.polls - then.polls;
+        self.calls += self.latest.calls.saturating_sub(then.calls) + 1;
+        self.polls += self.latest.polls.saturating_sub(then.polls);
     }
 
     pub fn leave_commit(&mut self, comm: &Communicator) {
@@ -76,7 +78,7 @@ impl Meter {
         let excused = if most[1] == !most[2] { self.starved } else { Duration::ZERO };
         let is_polling = self.polls > POLLS_IN_A_WAIT * self.calls;
         let computing = if is_polling { Duration::ZERO } else { self.computing.saturating_sub(excused) };
-        let [computing, pauses] = outliers(comm, [computing, now.paused - start.paused])?;
+        let [computing, pauses] = outliers(comm, [computing, now.paused.saturating_sub(start.paused)])?;
         let calls = comm.allreduce_one(self.calls, Operation::Sum)?;
         Ok(Survey { time: Duration::from_micros(most[0]), calls, computing, pauses, link: None })
     }
