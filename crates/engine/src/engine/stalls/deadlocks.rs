@@ -102,10 +102,10 @@ impl<F: Fabric> Engine<F> {
         let is_lowest = impasse.live_peers.first().is_none_or(|&peer| peer > self.worker.config.me);
         match impasse.collectives[..] {
             [] if impasse.orphan.is_some() || is_suspicious && (is_lowest || missed.is_some()) => {
-                Some(Clues { missed, awaited: None })
+                Some(Clues { missed, awaited: None, is_final: impasse.orphan.is_none() })
             }
             [awaited] if is_suspicious && missed.is_some() && impasse.live_peers.is_empty() => {
-                Some(Clues { missed, awaited: Some(awaited) })
+                Some(Clues { missed, awaited: Some(awaited), is_final: true })
             }
             _ => None,
         }
@@ -122,6 +122,10 @@ impl<F: Fabric> Engine<F> {
         initiator: Process,
         clues: Clues,
     ) -> Option<BTreeSet<Process>> {
+        // Whoever waits for a process that is finalizing has such a request, and may not know it yet.
+        if clues.is_final && (impasse.orphan.is_some() || self.worker.health.is_finalizing) {
+            return None;
+        }
         if initiator == self.worker.config.me {
             let kept = self.kept_waiting().filter(|&(call, _)| Some(call) == clues.missed);
             return match clues.awaited {

@@ -21,6 +21,8 @@ pub(crate) struct Clues {
     pub missed: Option<(CommId, u64)>,
     /// The one that it is blocked in. Only a process that has not entered that may confirm.
     pub awaited: Option<(CommId, u64)>,
+    /// It has no request whose peer has left. Nor may any that confirms, since that one's wait will end with the request's error.
+    pub is_final: bool,
 }
 
 /// The history of a process's requests, and its count of point-to-point frames. Neither changes while it is stuck.
@@ -58,7 +60,7 @@ pub(crate) struct DeadlockProbes {
     pub history: u64,
     pub idle_since: Duration,
     pub next_at: Duration,
-    /// The history, if it has been so for [`DEADLOCK_SUSPICION`].
+    /// The history, if it has been so for [`DEADLOCK_SUSPICION`] and a probe is due.
     pub stale_history: Option<u64>,
     pub has_warned: bool,
 }
@@ -72,7 +74,8 @@ impl DeadlockProbes {
         if std::mem::replace(&mut self.history, history) != history {
             (self.idle_since, self.next_at) = (now, now);
         }
-        self.stale_history = (now >= self.idle_since + DEADLOCK_SUSPICION).then_some(history);
+        self.stale_history =
+            (now >= self.next_at.max(self.idle_since + DEADLOCK_SUSPICION)).then_some(history);
         self.open.retain(|_, deadlock_probe| now < deadlock_probe.heard_at + DEADLOCK_PROBE_LIFE);
     }
 
