@@ -132,6 +132,21 @@ static void recovers(void) {
     check_poison(&leg);
 }
 
+/* The last rank dies, and the job goes on with the process that its launcher starts in its place. */
+static void rebuilds(void) {
+    MPI_Comm comm = WORLD;
+    int is_replacement;
+    MPIX_Is_replacement(&is_replacement);
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (!is_replacement) {
+        CHECK(run_leg(WORLD, &(Leg){0}, 0, "kill -KILL $PPID"), "the fault gave no error");
+        /* That process may have yet to join. */
+        while (MPIX_Comm_rebuild(WORLD, &comm))
+            usleep(100000);
+    }
+    run_calm_legs(comm, NULL);
+}
+
 /* Everybody lives, so all that was in flight at a revocation arrives afterwards. */
 static void poisoned_buffers(void) {
     int errors = 0;
@@ -265,6 +280,6 @@ int main(int argc, char **argv) {
         sigaction(number, NULL, &actions_before[number]);
     const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),
                           CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files), CASE(one_halo), CASE(high_connections),
-                          CASE(transposes),       CASE(variables)};
+                          CASE(transposes),       CASE(variables), CASE(rebuilds)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

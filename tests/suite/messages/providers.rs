@@ -83,13 +83,23 @@ fn a_queue_that_overflows_costs_an_endpoint_and_no_data() {
     strictly(job, "efa").run().assert_passed();
 }
 
-#[test]
-fn ranks_on_different_networks_of_slingshots_use_tcp_and_say_so() {
-    let wrapper = format!("sh {}/tests/programs/each_rank_has_its_network.sh", repository().display());
-    let job = strictly(Program::test("fabric").job("main_job").layout("2x1").options(&wrapper), "cxi");
-    let run = job.env("SHOAL_TRANSPORT", "auto:cxi").run();
+/// Processes that differ in `variable` are on different networks. One of them must say so, and all must pass.
+fn assert_one_reports_another_network(job: Job, variable: &str) {
+    let wrapper = format!("sh {}/tests/programs/slingshot_network.sh {variable}", repository().display());
+    let run = strictly(job.options(&wrapper), "cxi").env("SHOAL_TRANSPORT", "auto:cxi").run();
     run.assert_passed();
     assert_eq!(run.stderr.matches("is on another job's network").count(), 1, "{run}");
+}
+
+#[test]
+fn ranks_on_different_networks_of_slingshots_use_tcp_and_say_so() {
+    assert_one_reports_another_network(Program::test("fabric").job("main_job").layout("2x1"), "PMI_RANK");
+}
+
+#[test]
+fn so_does_a_process_that_joins_from_another_network() {
+    let job = Program::test("fabric").job("rebuilds").layout("3x1").options("--respawn");
+    assert_one_reports_another_network(job, "SHOAL_JOIN");
 }
 
 #[test]
