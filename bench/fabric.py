@@ -14,7 +14,9 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Puts each rank on one of the cores that it may use, under either launcher.
-PIN = "import os, sys; os.sched_setaffinity(0, [sorted(os.sched_getaffinity(0))[int(os.environ['PMI_RANK'])]]); os.execv(sys.argv[1], sys.argv[1:])"
+PIN = """import os, sys
+os.sched_setaffinity(0, [sorted(os.sched_getaffinity(0))[int(os.environ["PMI_RANK"])]])
+os.execv(sys.argv[1], sys.argv[1:])"""
 
 
 def launcher(library: str, prefix: Path, nodes: int, ranks: int) -> list[str]:
@@ -48,8 +50,10 @@ def main() -> None:
                 for name, size, time in map(str.split, output.stdout.splitlines()):
                     times[f"{layout} {name} {size} B"][library].append(float(time))
             for row, found in times.items():
-                cells = "".join(f"{' '.join(f'{time:.5g}' for time in found[library]):>26}" for library in prefixes)
-                print(f"{row:26}{cells}   {statistics.median(found['shoal']) / statistics.median(found['mpich']):.2f}", flush=True)
+                cells = "".join(f"  {' '.join(f'{time:.5g}' for time in found[library]):>24}" for library in prefixes)
+                print(
+                    f"{row:26}{cells}   {statistics.median(found['shoal']) / statistics.median(found['mpich']):.2f}", flush=True
+                )
 
 
 if __name__ == "__main__":

@@ -17,8 +17,8 @@ The *shim* is [strict_libfabric.c](../tests/programs/strict_libfabric.c). It has
 | 8 | EFA | Without an event queue it aborts | There is one, read every 10 ms | Shim |
 | 9 | EFA | It has aborted with 64 MiB of locked memory | 256 MiB are demanded, and its queues are shorter. That figure is a guess | Shim, for the queues |
 | 10 | EFA | `RDMAV_FORK_SAFE` aborts with `FI_EFA_USE_HUGE_PAGE` | Left out if that is set. Otherwise it stays, since before Linux 5.13 a `fork` would abort without it | |
-| 11 | EFA | It has no descriptor before 2.5 | None is asked for, and a rank on its own core never sleeps | Unit test, and below |
-| 12 | `psm3` | Its descriptor wakes late, and `auto` never tried it | The same. `auto` tries it last, on an adapter only | Below |
+| 11 | EFA | It has no descriptor before 2.5 | None is asked for, and a rank on its own core never sleeps | Unit test, and results |
+| 12 | `psm3` | Its descriptor wakes late, and `auto` never tried it | The same. `auto` tries it last, on an adapter only | Results |
 | 13 | `opx`, `psm2` | They want an id for each job | Made from the name of the launcher's store | |
 | 14 | `verbs` | With several addresses, all ranks took the first one's adapter | They are dealt out over all that are listed | Unit test of the dealing |
 | 15 | `verbs` | Over 376 bytes took three trips | Up to 4 KiB go [in packets](libfabric-frames.md) | `net;ofi_rxm`, soft-RoCE |
@@ -26,6 +26,13 @@ The *shim* is [strict_libfabric.c](../tests/programs/strict_libfabric.c). It has
 | 17 | All | Codes were dropped, and an overrun ignored | The last error is in the warning of a fall back. An overrun renews the endpoint | Shim |
 | 18 | All | The variables reached the program and its children | libfabric's `getenv` is redirected, inside Shoal's calls only | Shim |
 | 19 | `shm` | It refused 2,048 addresses and `FI_REMOTE_COMM` | It is a provider for tests like the others | `shm` |
+
+## Results
+
+- **2x192 under the shim** (`tests/run providers`; emulated, three transposes of 8 KiB a pair): no map, 48 endpoints a card, and each card sent 248.0 MB, within 0.01% of the others, as `cxi` and as `efa`. The machine's parameters were given, since measuring them loads one rank.
+- **Waking** on `shm`, which has no descriptor: after a wait of 30 ms a message took 44 and 57 us, against 4.9 and 6.1 ms before. After 300 ms it took 56 and 63 us, against 0.9 and 8.5 ms. The price is a busy core.
+- **`psm3`**, Intel's build, on sockets between network namespaces: `auto:psm3` now passes its check, transposes are exact, and survivors of a power loss go on. It connects inside `fi_av_insert`, and aborts if that fails. So a peer that dies just after its offer may still end a healthy rank there. That is one reason why it comes last.
+- **Soft-RoCE:** `test_verbs.py` passed, with its one expected failure. Errors came 0.2 s after a kill, and within 7.9 s of a pause or a cut. A rank pinned 3,944 KiB.
 
 ## Choices
 
@@ -41,3 +48,5 @@ The *shim* is [strict_libfabric.c](../tests/programs/strict_libfabric.c). It has
 ## What went wrong
 
 With both lanes on one endpoint, `udp;ofi_rxd` spun for good in the check of start-up. It keeps one place for each peer, and loses it when a receive is posted for an early message of one tag while one of another is arriving. There both lanes now have one tag.
+
+At a load of 130 on 16 cores, the test of a path that heals fell back to TCP a second time in 3 of 23 runs, and the earlier release in none of 22. Some 70 later runs had none. A third of `ofi_rxd`'s packets overflow their socket in that test, and it doubles its timeout with each loss. So the load is the likely cause, but that is not shown.

@@ -2,6 +2,7 @@
 
 **Problem.** TCP takes about ten of a node's 64 cores at 100 Gbit/s, and cannot use hops of 2 us. libfabric reaches every fast network, but reports no failure
 and cannot take a transfer back. [The design](../docs/design/libfabric.md) has the result. **Nothing here was measured on RDMA hardware.**
+Later entries replace its two endpoints and its use of the environment: [the real providers](libfabric-providers.md), and [what a message costs](libfabric-frames.md).
 
 ## The seam
 

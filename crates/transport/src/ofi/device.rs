@@ -12,8 +12,8 @@ use shoal_plan::Lane;
 
 use super::arena::Arena;
 use super::limits::{
-    ABANDONED_DEVICES, CONNECTED_PEERS, JAM_TIME, LANES, PACKET_BYTES, PACKET_PIECES, PACKET_RECEIVES,
-    PEER_NAMES, POOL_BYTES, SENDS, UNCACHED_BYTES,
+    ABANDONED_DEVICES, CONNECTED_PEERS, JAM_TIME, KERNEL_PACKET_PIECES, LANES, PACKET_BYTES, PACKET_PIECES,
+    PACKET_RECEIVES, PEER_NAMES, POOL_BYTES, SENDS, UNCACHED_BYTES,
 };
 use super::provider::needs_rendezvous;
 use super::rendezvous::{Announced, PACKET_AREA, PACKET_HEADER_BYTES, Rendezvous};
@@ -209,6 +209,7 @@ impl Device {
     #[inline]
     pub(super) fn quick_pieces(&self) -> (usize, usize) {
         match self.rendezvous {
+            Some(_) if self.is_in_kernel() => (PACKET_BYTES - PACKET_HEADER_BYTES, KERNEL_PACKET_PIECES),
             Some(_) => (PACKET_BYTES - PACKET_HEADER_BYTES, PACKET_PIECES),
             None => (self.inject_bytes, self.rules.injected_pieces),
         }

@@ -34,6 +34,8 @@ pub const POOL_BYTES: usize = LANES[0].pool_bytes() + LANES[1].pool_bytes();
 pub const PACKET_BYTES: usize = 512;
 /// A write goes as up to so many packets, which is a halo of 4 KiB. More would cost as much as the rendezvous's two further trips.
 pub const PACKET_PIECES: usize = 10;
+/// The same where each packet costs a system call.
+pub const KERNEL_PACKET_PIECES: usize = 4;
 /// How many receives are posted for packets. More wait in the provider.
 pub const PACKET_RECEIVES: usize = 32;
 /// The rendezvous gives a message up once the provider has put it off for this long.
