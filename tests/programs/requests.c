@@ -192,7 +192,7 @@ static void finished_sends(void) {
     }
 }
 
-/* With a receive from the same rank posted, a message of this size is lent. It must still not wait for its own receive,
+/* Whether or not a receive from the same rank is posted, a message of this size must not wait for its own receive,
  * and what arrives must be what the buffer held when the send returned. */
 static void stalled_trades(void) {
     enum { BYTES = 40000, ROUNDS = 6, FIRST_STALLED = 3 };

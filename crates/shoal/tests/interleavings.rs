@@ -130,12 +130,19 @@ fn ring() -> (Writer, Reader) {
 /// Every word of the payload is the stamp that the second line of the second lap will have.
 fn push(writer: &mut Writer, bytes: usize) -> bool {
     let payload = Region::of((0..bytes / 8).map(|_| LAP_BYTES as u64 + 64 + 1));
-    writer.push(&Header::bare(bytes, 7), &payload, 0)
+    let header = Header::bare(bytes, 7);
+    if bytes <= ring::ENCLOSED_BYTES {
+        writer.push_enclosed(&header, &payload, 0)
+    } else {
+        writer.push_piece(&header, &payload, 0, 0..bytes)
+    }
 }
 
 /// The size of the next frame, which must be whole.
 fn pop(reader: &mut Reader) -> Option<usize> {
-    let (header, Place::InRing(offset)) = reader.pop()? else { panic!("no payload was swapped") };
+    let (header, Place::Enclosed(offset) | Place::InRing { offset, .. }) = reader.pop()? else {
+        panic!("no payload was pooled")
+    };
     assert_eq!(header, Header::bare(header.length(), 7));
     let mut payload = vec![0; header.length()];
     reader.memory().read(offset, &mut payload);

@@ -26,7 +26,7 @@ fn sends_that_are_done_at_once_can_be_completed_in_every_way() {
 }
 
 #[test]
-fn a_short_send_that_is_lent_does_not_wait_for_its_receive() {
+fn a_short_send_in_an_exchange_does_not_wait_for_its_receive() {
     for layout in ["1x2", "3,1"] {
         passes_on(layout, "block", "requests", "stalled_trades");
     }

@@ -47,14 +47,6 @@ pub(crate) fn vector_plans(members: usize) -> usize {
 
 /// The largest eager message, and the largest that a standard send buffers.
 pub const EAGER_BYTES: usize = 64 << 10;
-/// From this size on, a short message that does not fit a frame is *traded*: it is not buffered, if it is for a rank of
-/// the node that is about to send one back.
-pub(crate) const TRADED_BYTES: usize = 24 << 10;
-/// After a trade stalls, this many messages are not traded. A stall takes up to two beats, and a trade saves a few
-/// microseconds.
-pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
-/// How many of the latest receives are searched for one from the other rank of a trade.
-pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// An allowance is raised to save frames of credit only if this much of the reserve is left for others.
@@ -238,8 +230,7 @@ pub(crate) const OVERDRAFT_DELAY: Duration = BEAT.saturating_mul(2);
 /// With this many copies beyond [`SEND_BUFFER_BYTES`], such a send waits until it or one of them is received. A program
 /// that ignores its errors would otherwise fill its memory.
 pub const OVERDRAFTS: usize = 16;
-/// For how long none of its requests must have started or ended before a process takes part in a deadlock probe. A send
-/// that is only traded has been buffered by then.
+/// For how long none of its requests must have started or ended before a process takes part in a deadlock probe.
 pub(crate) const DEADLOCK_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// For how long a process remembers a deadlock probe, and the longest pause between two of its own.
 pub(crate) const DEADLOCK_PROBE_LIFE: Duration = Duration::from_secs(60);

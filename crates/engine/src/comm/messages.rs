@@ -46,9 +46,6 @@ impl<F: Fabric> Comm<F> {
         {
             return true;
         }
-        if self.is_trade(worker, to, data.bytes) {
-            return false;
-        }
         self.outgoing.try_send(
             worker,
             &mut self.peer_table,
@@ -61,12 +58,6 @@ impl<F: Fabric> Comm<F> {
                 if is_remote || data.bytes >= RIDDEN_BYTES { self.incoming.take_owed_credit(to) } else { 0 }
             },
         )
-    }
-
-    #[inline(always)]
-    fn is_trade(&mut self, worker: &Worker<F>, to: Rank, bytes: usize) -> bool {
-        self.outgoing.may_trade(bytes, || self.peer_table.frame_bytes(worker, to))
-            && self.incoming.expects(to)
     }
 
     /// Starts a send. Also returns whether the message is held for lack of credit.
@@ -91,7 +82,7 @@ impl<F: Fabric> Comm<F> {
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
     ) -> (Request, bool) {
-        let (to, tag, mode) = address;
+        let (to, ..) = address;
         let request =
             worker.requests.open(self.peer_table.id, worker.is_remote(self.peer_table.group.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
@@ -99,15 +90,6 @@ impl<F: Fabric> Comm<F> {
                 request,
                 Err(self.peer_table.message_error(worker, failure, &format!("send to rank {to}"))),
             );
-            return (request, false);
-        }
-        if mode == SendMode::Standard
-            && self.is_trade(worker, to, data.bytes)
-            && self
-                .outgoing
-                .try_trade(worker, &mut self.peer_table, request, (to, tag), &data, guard)
-                .is_some()
-        {
             return (request, false);
         }
         (request, self.outgoing.send(worker, &mut self.peer_table, request, address, data, guard))

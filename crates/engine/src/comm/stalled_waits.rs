@@ -80,7 +80,6 @@ impl<F: Fabric> Comm<F> {
     /// Fails what began before the request numbered `fresh` and cannot end. If anything is left to ask about,
     /// returns the serial of the oldest request and the peers that messages wait for.
     pub fn beat(&mut self, worker: &mut Worker<F>, fresh: u64) -> Option<(u64, Vec<Rank>)> {
-        self.outgoing.end_stalled_trades(worker, fresh);
         self.drop_unwanted_sends(worker);
         if self.tasks == 0 {
             for process in std::mem::take(&mut self.watch.told_of_waiting) {

@@ -21,6 +21,7 @@ use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
+use crate::shm::limits::FRAME_BYTES;
 use crate::shm::{Doorbell, Futex, Lookout, Node, StagingPool, Withdrawal};
 
 /// The world as the engine of a real process sees it.
@@ -460,7 +461,7 @@ impl Transport<Region> for RealFabric {
     #[inline(always)]
     fn frame_bytes(&self, to: Process) -> usize {
         match self.node.local(to) {
-            Some(_) => self.node.frame_bytes(),
+            Some(_) => FRAME_BYTES,
             None => MESSAGE_BYTES,
         }
     }

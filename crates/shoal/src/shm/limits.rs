@@ -23,24 +23,42 @@ pub const APART_BYTES: usize = 2 * LINE_BYTES;
 
 /// What a node's rings take if every pair of its processes fills both lanes. Beyond 65 processes even the
 /// smallest would take more, so senders [share rings](super::shared_ring).
-pub const ALL_RINGS_BYTES: usize = 100 << 20;
+pub const ALL_RINGS_BYTES: usize = 50 << 20;
 
-/// What a node's [swap buffers](super::swap) take at most, if every pair of its processes uses them.
-pub const ALL_SWAP_BYTES: usize = 18 << 20;
+/// What a node's rings and its [pool](super::pool) take together, at most.
+pub const RINGS_AND_POOL_BYTES: usize = 108 << 20;
 
-/// The smallest swap buffer. A node with too many processes for that has none.
-pub const SMALLEST_SWAP_BYTES: usize = 2 << 10;
+/// The pool may have this much even on a node whose rings leave less.
+pub const LEAST_POOL_BYTES: usize = 32 << 20;
 
-/// The largest swap buffer, which takes the longest eager message.
-pub const LARGEST_SWAP_BYTES: usize = 64 << 10;
+/// What a shared ring takes beyond its bytes, since it begins and ends inside pages.
+pub const RING_SLACK_BYTES: usize = 4 << 10;
+
+/// The pool has no more than this for each process, which is about what a core's own cache holds.
+pub const POOL_BYTES_A_PROCESS: usize = 2 << 20;
+
+/// The largest payload inside a node, which is the longest eager message.
+pub const FRAME_BYTES: usize = 64 << 10;
+
+/// How much of its share of the pool a process may keep.
+pub const KEPT_PERCENT: usize = 75;
+
+/// How many buffers a process keeps for one other.
+pub const KEPT_PAIR_BUFFERS: usize = 16;
+
+/// How much of the pool the frames in one ring may hold.
+pub const POOLED_BYTES_A_RING: usize = 4 * FRAME_BYTES;
+
+/// In a stream that goes one way, a payload stays out of the pool if a lap of the ring holds so many like it.
+pub const UNPOOLED_LAP_DIVISOR: usize = 8;
 
 /// How many shared rings a receiver has. It is a prime, so that neighbours in a grid seldom begin on the same one.
 pub const SHARED_RINGS: usize = 11;
 
-/// The largest shared ring. Its frames are no larger than those of the smallest ring, so that no lock is held for long.
-pub const LARGEST_SHARED_RING_BYTES: usize = 32 << 10;
+/// The largest shared ring. Its records are no larger than those of the smallest ring.
+pub const LARGEST_SHARED_RING_BYTES: usize = 16 << 10;
 
-/// How often a sender looks at the lock of a shared ring before it gives up. That outlasts the longest push.
+/// How often a sender looks at the lock of a shared ring before it gives up. That outlasts the push of a short frame.
 pub const LOCK_TRIES: usize = 64;
 
 /// How long it then sleeps at most before it looks again.
@@ -53,7 +71,7 @@ pub const STAGING_BYTES: usize = 128 << 20;
 pub const STAGING_CHUNK_BYTES: usize = 512 << 10;
 
 /// The smallest ring.
-pub const SMALLEST_RING_BYTES: usize = 8 << 10;
+pub const SMALLEST_RING_BYTES: usize = 4 << 10;
 
 /// The largest ring, which still fits a core's own cache.
 pub const LARGEST_RING_BYTES: usize = 512 << 10;

@@ -3,11 +3,14 @@
 pub(crate) mod bitmap;
 mod doorbell;
 mod futex;
+mod inbox;
 pub(crate) mod limits;
 mod lookout;
 mod node;
 mod node_memory;
+mod outbox;
 mod poll_group;
+mod pool;
 mod ring;
 mod ring_poller;
 mod shared_ring;
@@ -15,7 +18,6 @@ mod single_copy;
 mod staging;
 mod store;
 mod store_choice;
-mod swap;
 #[cfg(test)]
 mod tests;
 mod wake;

@@ -1,6 +1,5 @@
 //! The half of the fabric that stays inside a node.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -16,15 +15,15 @@ use shoal_wire::{At, Counter, Event, ExposedBuffer, Header, Process};
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::futex::{self, Futex};
-use super::limits::{COUNTER_POLLS, LINE_BYTES, LOCKED_OUT_SLEEP, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
+use super::inbox::{Inbox, Pieces};
+use super::limits::{COUNTER_POLLS, LOCKED_OUT_SLEEP, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
 use super::lookout::{LARGEST_GROUP, Lookout};
 use super::node_memory::{Field, Local, NodeMemory};
+use super::outbox::Outbox;
 use super::poll_group::{self, PollGroup};
-use super::ring::{self, Place, Reader, Writer};
+use super::pool::Pool;
 use super::ring_poller::RingPoller;
-use super::shared_ring::{Preamble, SharedWriter};
 use super::single_copy::{SingleCopy, Withdrawal};
-use super::swap::SwapBuffers;
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
@@ -50,82 +49,25 @@ pub struct Node {
     /// The bits of [`Field::Senders`] that have an inbox.
     known_senders: Vec<u64>,
     ring_poller: RingPoller,
-    swap_buffers: SwapBuffers,
+    pool: Pool,
+    pieces: Pieces,
     has_exposed: bool,
     /// What [`Field::Waiting`] says.
     is_waiting: bool,
 }
 
-enum RingWriter {
-    Pair(Writer),
-    Shared(SharedWriter),
-}
-
-impl RingWriter {
-    #[inline(always)]
-    fn push(
-        &mut self,
-        node_memory: &NodeMemory,
-        swap_buffers: &mut SwapBuffers,
-        to: Local,
-        header: &Header,
-        At(payload, start): At<Region>,
-    ) -> bool {
-        match self {
-            Self::Pair(writer) if swap_buffers.suits(header.length()) && swap_buffers.has_any_for(to) => {
-                writer.push_line(header, || swap_buffers.fill(to, payload, start, header.length()))
-            }
-            Self::Pair(writer) => writer.push(header, payload, start),
-            Self::Shared(writer) => writer.push(node_memory, header, payload, start),
-        }
-    }
-}
-
-struct Outbox {
-    writer: RingWriter,
-    /// Frames that found the ring full.
-    queue: VecDeque<(Header, Region)>,
-}
-
-struct Inbox {
-    reader: Reader,
-    /// The ring's index. It tells the sender and the lane, unless there is a preamble.
-    index: usize,
-    preamble: Option<Preamble>,
-    /// How many frames [`Node::last_words`] has taken for the view that waits.
-    last_words: usize,
-}
-
-impl Inbox {
-    #[inline(always)]
-    fn pop(&mut self, residents: &[Process], swap_buffers: &mut SwapBuffers) -> Option<Event<Region>> {
-        let (header, place) = self.reader.pop()?;
-        let mut origin = self.index;
-        if let Some(preamble) = &self.preamble {
-            preamble.set_popped(self.reader.position());
-            origin = header.origin() as usize;
-        }
-        let (from, lane) = (residents[origin / LANES.len()], LANES[origin % LANES.len()]);
-        let (memory, offset) = match place {
-            Place::InRing(offset) => (self.reader.memory(), offset),
-            Place::Swapped(number) => swap_buffers.receive(origin / LANES.len(), number),
-        };
-        Some(Event::Frame { from, lane, header, payload: (memory.clone(), offset) })
-    }
-
-    /// Gives back the space of the frames that have been popped.
-    #[inline(always)]
-    fn release(&mut self, node_memory: &NodeMemory, doorbell: &Doorbell) {
-        if self.reader.release() {
-            self.wake_blocked(node_memory, doorbell);
-        }
-    }
-
+/// Gives back the space of the records that have been popped from a ring.
+#[inline(always)]
+fn release(inbox: &mut Inbox, node_memory: &NodeMemory, doorbell: &Doorbell) {
     #[inline(never)]
-    fn wake_blocked(&self, node_memory: &NodeMemory, doorbell: &Doorbell) {
-        self.reader.take_blocked(node_memory.locals(), |writer| {
+    fn wake_blocked(inbox: &Inbox, node_memory: &NodeMemory, doorbell: &Doorbell) {
+        inbox.reader.take_blocked(node_memory.locals(), |writer| {
             wake::receivers(node_memory, [writer], |sleeper| rouse(node_memory, doorbell, [sleeper]));
         });
+    }
+
+    if inbox.reader.release() {
+        wake_blocked(inbox, node_memory, doorbell);
     }
 }
 
@@ -164,7 +106,8 @@ impl Node {
             inboxes: Vec::new(),
             known_senders: vec![0; bitmap::words(node_memory.rings())],
             ring_poller: RingPoller::default(),
-            swap_buffers: SwapBuffers::new(node_memory.swap_buffers(), me, residents.len()),
+            pool: Pool::new(node_memory.pool(), me, residents.len()),
+            pieces: Pieces::default(),
             has_exposed: false,
             is_waiting: false,
             node_memory,
@@ -279,20 +222,10 @@ impl Node {
         self.single_copy.fetch(&self.node_memory, exposer, exposed_buffer, offset, (to.0, to.1), bytes)
     }
 
-    #[inline]
-    pub fn frame_bytes(&self) -> usize {
-        ring::payload_bytes(self.node_memory.ring_bytes())
-    }
-
     /// A bulk ring is congested a little before it is full, which spares a long frame the copy into the queue.
     pub fn is_congested(&mut self, to: Local, lane: Lane) -> bool {
         let Some(outbox) = &mut self.outboxes[ring_index(to, lane)] else { return false };
-        match &mut outbox.writer {
-            RingWriter::Pair(writer) if lane == Lane::Bulk && outbox.queue.is_empty() => {
-                !writer.has_ample_room()
-            }
-            _ => !outbox.queue.is_empty(),
-        }
+        outbox.has_queue() || lane == Lane::Bulk && !outbox.has_ample_room()
     }
 
     #[inline]
@@ -303,26 +236,22 @@ impl Node {
     #[inline(always)]
     pub fn send(&mut self, to: Local, lane: Lane, header: &Header, payload: At<Region>) {
         let (node_memory, index) = (&self.node_memory, ring_index(to, lane));
-        let outbox =
-            self.outboxes[index].get_or_insert_with(|| open(node_memory, to, ring_index(self.me, lane)));
-        if outbox.queue.is_empty()
-            && outbox.writer.push(node_memory, &mut self.swap_buffers, to, header, payload)
-        {
-            self.notify(to);
-        } else {
+        let outbox = self.outboxes[index]
+            .get_or_insert_with(|| Outbox::open(node_memory, to, ring_index(self.me, lane)));
+        if !outbox.push(node_memory, &mut self.pool, header, payload) {
             self.enqueue(index, header, payload);
         }
+        // Some pieces of a queued frame may have been written.
+        self.notify(to);
     }
 
     #[cold]
-    fn enqueue(&mut self, index: usize, header: &Header, At(payload, offset): At<Region>) {
+    fn enqueue(&mut self, index: usize, header: &Header, payload: At<Region>) {
         let outbox = self.outboxes[index].as_mut().expect("it has been tried");
-        if outbox.queue.is_empty() {
+        if !outbox.has_queue() {
             self.congested.push(index);
         }
-        let copy = Region::zeroed(header.length());
-        payload.copy_to(offset, &copy, 0, copy.len());
-        outbox.queue.push_back((*header, copy));
+        outbox.enqueue(header, payload);
     }
 
     /// Wakes the receiver of a frame if it is seen to sleep. Being sure takes a fence, which would wait for the frame's
@@ -348,8 +277,9 @@ impl Node {
     /// Drops what is queued for a failed process.
     pub fn forget(&mut self, process: Local) {
         for index in self.congested.extract_if(.., |index| *index / LANES.len() == process) {
-            self.outboxes[index].as_mut().expect("it has a queue").queue.clear();
+            self.outboxes[index].as_mut().expect("it has a queue").clear();
         }
+        self.pool.forget(process);
     }
 
     /// Moves queued frames into their rings, and starts a pass over the inboxes.
@@ -379,7 +309,12 @@ impl Node {
         self.release();
         self.ring_poller.next(
             #[inline(always)]
-            |ring| self.inboxes[ring].pop(&self.residents, &mut self.swap_buffers),
+            |ring| {
+                let inbox = &mut self.inboxes[ring];
+                inbox.pop(&self.residents, &mut self.pool, &mut self.pieces, |inbox| {
+                    release(inbox, &self.node_memory, &self.doorbell)
+                })
+            },
         )
     }
 
@@ -393,22 +328,20 @@ impl Node {
         self.ring_poller.leave_ring();
     }
 
-    /// The next frame that a process left behind when it ended. In a shared ring, that may be any frame of the next lap.
+    /// The next frame that a process left behind when it ended.
     pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
         self.find_senders();
         for inbox in &mut self.inboxes {
-            let may_have_some = match inbox.preamble {
-                Some(_) => inbox.last_words < self.node_memory.lap_bytes(inbox.index) / LINE_BYTES,
-                None => has_ended(inbox.index / LANES.len()),
-            };
-            if may_have_some && let Some(frame) = inbox.pop(&self.residents, &mut self.swap_buffers) {
+            if inbox.may_have_last_words(&self.node_memory, &has_ended)
+                && let Some(frame) = inbox.pop(&self.residents, &mut self.pool, &mut self.pieces, |_| ())
+            {
                 inbox.last_words += 1;
                 return Some(frame);
             }
         }
         for inbox in &mut self.inboxes {
             inbox.last_words = 0;
-            inbox.release(&self.node_memory, &self.doorbell);
+            release(inbox, &self.node_memory, &self.doorbell);
         }
         None
     }
@@ -416,9 +349,7 @@ impl Node {
     /// How soon a pass is needed that nobody will ring the doorbell for.
     pub fn next_due(&self) -> Option<Duration> {
         let mut congested = self.congested.iter().flat_map(|&index| &self.outboxes[index]);
-        congested
-            .any(|outbox| matches!(&outbox.writer, RingWriter::Shared(writer) if writer.is_locked_out()))
-            .then_some(LOCKED_OUT_SLEEP)
+        congested.any(|outbox| outbox.is_locked_out()).then_some(LOCKED_OUT_SLEEP)
     }
 
     /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
@@ -434,9 +365,9 @@ impl Node {
     /// Gives back the space of the frame that was handed out last.
     #[inline(always)]
     fn release(&mut self) {
-        self.swap_buffers.release();
+        self.pool.release();
         if let Some(ring) = self.ring_poller.last_ring() {
-            self.inboxes[ring].release(&self.node_memory, &self.doorbell);
+            release(&mut self.inboxes[ring], &self.node_memory, &self.doorbell);
         }
     }
 
@@ -516,21 +447,14 @@ impl Node {
 
     fn flush(&mut self) {
         self.congested.retain(|&index| {
-            let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
+            let outbox = self.outboxes[index].as_mut().expect("it has a queue");
             let to = index / LANES.len();
-            let sent = queue
-                .iter()
-                .take_while(|(header, payload)| {
-                    writer.push(&self.node_memory, &mut self.swap_buffers, to, header, At(payload, 0))
-                })
-                .count();
-            if sent > 0 {
-                queue.drain(..sent);
+            if outbox.flush(&self.node_memory, &mut self.pool) {
                 wake::receivers(&self.node_memory, [to], |sleeper| {
                     rouse(&self.node_memory, &self.doorbell, [sleeper])
                 });
             }
-            !queue.is_empty()
+            outbox.has_queue()
         });
     }
 
@@ -540,21 +464,9 @@ impl Node {
         for (word, known) in self.known_senders.iter_mut().enumerate() {
             let senders = self.node_memory.word(self.me, Field::Senders, word).load(Relaxed);
             for index in ones(word, senders & !*known) {
-                let reader =
-                    Reader::new(self.node_memory.ring(self.me, index), self.node_memory.lap_bytes(index));
-                let preamble = self.node_memory.preamble(self.me, index);
-                self.inboxes.push(Inbox { reader, index, preamble, last_words: 0 });
+                self.inboxes.push(Inbox::open(&self.node_memory, self.me, index));
             }
             *known = senders;
         }
     }
-}
-
-#[cold]
-fn open(node_memory: &NodeMemory, receiver: Local, index: usize) -> Box<Outbox> {
-    let writer = match node_memory.preamble(receiver, index) {
-        Some(_) => RingWriter::Shared(SharedWriter::new(node_memory, receiver, index)),
-        None => RingWriter::Pair(node_memory.open_ring(index / LANES.len(), receiver, index)),
-    };
-    Box::new(Outbox { writer, queue: VecDeque::new() })
 }

@@ -1,7 +1,7 @@
 //! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | swap buffers | staging | segment | ...
+//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | the pool | staging | segment | ...
 //! |                 head                  |                           body                                          |
 //! ```
 //! A dense node also has [shared rings](super::shared_ring), and keeps those of the pairs only as a reserve.
@@ -18,13 +18,14 @@ use rustix::fs::fstat;
 use shoal_os::{Lines, Region};
 
 use super::limits::{
-    ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, LARGEST_SHARED_RING_BYTES, SHARED_RINGS,
+    ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, LARGEST_SHARED_RING_BYTES, LEAST_POOL_BYTES,
+    PAGE_BYTES, POOL_BYTES_A_PROCESS, RING_SLACK_BYTES, RINGS_AND_POOL_BYTES, SHARED_RINGS,
     SMALLEST_RING_BYTES,
 };
 use super::shared_ring::{PREAMBLE_BYTES, Preamble};
 use super::staging::StagingPool;
 use super::store::{Lives, Store};
-use super::{LANES, bitmap, ring, swap};
+use super::{LANES, bitmap, pool, ring};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::Slot;
 use crate::diagnose::recorder::limits::SLOT_BYTES;
@@ -113,6 +114,20 @@ impl Rings {
     fn bytes(self) -> usize {
         self.offset(self.pairs + self.shared)
     }
+
+    /// The pool has what the rings leave of the budget.
+    fn pool_bytes(self, locals: usize) -> usize {
+        let used_bytes = match self.shared {
+            0 => (locals - 1) * self.bytes(),
+            shared => {
+                locals
+                    * shared
+                    * (self.shared_lap_bytes + ring::payload_bytes(self.pair_lap_bytes) + RING_SLACK_BYTES)
+            }
+        };
+        let left_bytes = RINGS_AND_POOL_BYTES.saturating_sub(used_bytes).max(LEAST_POOL_BYTES);
+        pool::footprint_bytes(left_bytes.min(locals * POOL_BYTES_A_PROCESS))
+    }
 }
 
 impl NodeMemory {
@@ -120,7 +135,8 @@ impl NodeMemory {
         let rings = Rings::new(locals);
         let field_bytes = (rings.pairs + rings.shared).div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
-        let body_bytes = control_blocks_bytes + locals * rings.bytes() + swap::footprint_bytes(locals);
+        let pool_offset = (control_blocks_bytes + locals * rings.bytes()).next_multiple_of(PAGE_BYTES);
+        let body_bytes = pool_offset + rings.pool_bytes(locals);
         let store = Store::open(file, locals, slot_offset(locals), body_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
         Ok(Self { body: Lines::new(store.body.clone()), store: Arc::new(store), locals, field_bytes, rings })
@@ -218,9 +234,10 @@ impl NodeMemory {
         ring
     }
 
-    /// The swap buffers of all pairs. They start where one more receiver's rings would.
-    pub fn swap_buffers(&self) -> Region {
-        self.body.region().slice(self.ring_offset(self.locals, 0), swap::footprint_bytes(self.locals))
+    /// The memory of the [pool], which ends the body.
+    pub fn pool(&self) -> Region {
+        let bytes = self.rings.pool_bytes(self.locals);
+        self.body.region().slice(self.body.region().len() - bytes, bytes)
     }
 
     pub fn staging_pool(&self) -> StagingPool {

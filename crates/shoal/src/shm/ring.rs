@@ -8,18 +8,22 @@
 //! | bytes read, blocked writers | record | record | record ......... | overhang |
 //!                               ^ a lap starts                       ^ and ends
 //! ```
-//! The last record of a lap runs on into the overhang, so every payload is in one piece. A payload may also lie in a
-//! swap buffer, and then its record is a single line, which ends with that buffer's number.
+//! The last record of a lap runs on into the overhang, so its payload is in one piece. The last word of a record's first line
+//! is a short payload, or says how much of a longer one follows, or names the [pooled](super::pool) buffer that holds it.
+//! A record of that last kind skips a part of the ring in proportion, so the ring also bounds what its frames take of the pool.
 //!
 //! A writer that finds the ring full sets its bit among the *blocked writers*, so that new room wakes nobody else.
 
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use shoal_os::Intent;
 use shoal_wire::{HEADER_BYTES, Header};
 
 use super::limits::{
-    APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES,
+    APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, POOLED_BYTES_A_RING, PREFETCHED_BYTES,
+    SHARED_RECORD_BYTES,
 };
 // From the parent, so that tests/interleavings.rs can put its model checker's in their place.
 use super::{Line, Lines, Region, StoreChoice, bitmap, fence};
@@ -30,8 +34,10 @@ const HEADER_WORDS: usize = HEADER_BYTES / size_of::<u64>();
 /// A payload of up to this size is the last word of its record's first line. A longer one stays off that line, since the
 /// reader polls it, and would take it back between the writes of the payload and of the stamp.
 pub const ENCLOSED_BYTES: usize = LINE_BYTES - HEAD_BYTES;
-/// The last word of the first line, if the payload follows that line.
-const IN_RING: u64 = 0;
+/// Where the last word of a record's first line has the size of the piece that follows, and above that its start in the payload.
+/// It has the name of a buffer below them.
+const PIECE_SHIFT: u32 = 24;
+const PIECES: usize = 1 << 20;
 
 /// The words of a ring's first line.
 const READ: usize = 0;
@@ -41,13 +47,15 @@ const BLOCKED_BITS: usize = 448;
 
 /// Where a frame's payload is.
 pub enum Place {
-    /// At this offset in the [ring's memory](Reader::memory).
-    InRing(usize),
-    /// In the swap buffer with this number, which is not 0.
-    Swapped(u64),
+    /// In the record's first line, at this offset in the [ring's memory](Reader::memory).
+    Enclosed(usize),
+    /// After that line lie `bytes` of it, from its byte `start` on.
+    InRing { offset: usize, start: usize, bytes: usize },
+    /// In the buffer of this name.
+    Pooled(NonZeroU32),
 }
 
-/// The largest payload in a ring whose laps are `lap_bytes` long, a power of two.
+/// The largest payload, or piece of one, in a ring whose laps are `lap_bytes` long, a power of two.
 pub const fn payload_bytes(lap_bytes: usize) -> usize {
     lap_bytes / 2
 }
@@ -61,11 +69,14 @@ pub const fn footprint_bytes(lap_bytes: usize) -> usize {
 struct Ring {
     lines: Lines,
     lap_bytes: u64,
+    /// By how much a pooled payload's size is shifted, to give what its record skips.
+    skip_shift: u32,
 }
 
 impl Ring {
     fn new(memory: Region, lap_bytes: usize) -> Self {
-        Self { lines: Lines::new(memory), lap_bytes: lap_bytes as u64 }
+        let skip_shift = (POOLED_BYTES_A_RING / lap_bytes).max(1).ilog2();
+        Self { lines: Lines::new(memory), lap_bytes: lap_bytes as u64, skip_shift }
     }
 
     #[inline(always)]
@@ -83,6 +94,12 @@ impl Ring {
     fn after(&self, position: u64, bytes: usize) -> u64 {
         let next_lap = (position | (self.lap_bytes - 1)) + 1;
         next_lap.min(position + (LINE_BYTES + bytes).next_multiple_of(LINE_BYTES) as u64)
+    }
+
+    /// Where the next record starts, after one whose pooled payload has `bytes`.
+    #[inline(always)]
+    fn after_pooled(&self, position: u64, bytes: usize) -> u64 {
+        self.after(position, (bytes >> self.skip_shift).saturating_sub(LINE_BYTES))
     }
 }
 
@@ -154,64 +171,78 @@ impl Writer {
         look()
     }
 
-    /// Writes a frame, unless the ring is too full.
+    /// Writes a frame of at most [`ENCLOSED_BYTES`], unless the ring is full.
     #[inline(always)]
-    pub fn push(&mut self, header: &Header, payload: &Region, start: usize) -> bool {
-        if header.length() > ENCLOSED_BYTES {
-            return self.push_lines(header, payload, start);
-        }
-        self.push_line(
-            header,
-            #[inline(always)]
-            || {
-                let mut word = [0; ENCLOSED_BYTES];
-                payload.read(start, &mut word[..header.length()]);
-                u64::from_ne_bytes(word)
-            },
-        )
-    }
-
-    /// Writes a record of one line, unless the ring is full. `last_word` gives a short payload, or fills a swap buffer and
-    /// gives its number.
-    #[inline(always)]
-    pub fn push_line(&mut self, header: &Header, last_word: impl FnOnce() -> u64) -> bool {
+    pub fn push_enclosed(&mut self, header: &Header, payload: &Region, start: usize) -> bool {
         let next = self.written + LINE_BYTES as u64;
         let has_room = self.has_room(next);
         if has_room {
-            self.publish(header, last_word(), next);
-            let ahead = next + APART_BYTES as u64;
-            if ahead - self.released < self.ring.lap_bytes {
-                Intent::Write.hint(self.ring.line(ahead));
-            }
+            let mut word = [0; ENCLOSED_BYTES];
+            payload.read(start, &mut word[..header.length()]);
+            self.push_line(header, u64::from_ne_bytes(word), next);
         }
         has_room
     }
 
-    /// Writes a record whose payload follows its first line.
-    #[inline(never)]
-    fn push_lines(&mut self, header: &Header, payload: &Region, start: usize) -> bool {
-        let bytes = header.length();
-        assert!(bytes <= payload_bytes(self.ring.lap_bytes as usize), "a frame is too large for its ring");
+    /// Whether the record of a pooled payload of `bytes` can be pushed now.
+    #[inline(always)]
+    pub fn has_room_for_pooled(&mut self, bytes: usize) -> bool {
+        self.has_room(self.ring.after_pooled(self.written, bytes))
+    }
+
+    /// Writes the record of a frame whose payload is in the buffer of this name. There must be [room](Self::has_room_for_pooled).
+    #[inline(always)]
+    pub fn push_pooled(&mut self, header: &Header, name: NonZeroU32) {
+        let next = self.ring.after_pooled(self.written, header.length());
+        // What is skipped keeps any old payload for another lap.
+        if self.written < self.clean_from && next > self.written + LINE_BYTES as u64 {
+            self.clean_from = self.clean_from.max(next + self.ring.lap_bytes);
+        }
+        self.push_line(header, name.get().into(), next);
+    }
+
+    #[inline(always)]
+    fn push_line(&mut self, header: &Header, last_word: u64, next: u64) {
+        let ahead = next + 2 * (next - self.written);
+        self.publish(header, last_word, next);
+        if ahead - self.released < self.ring.lap_bytes {
+            Intent::Write.hint(self.ring.line(ahead));
+        }
+    }
+
+    /// Copies a payload to lines that the reader may have in its cache.
+    pub fn store(
+        &mut self,
+        (payload, start): (&Region, usize),
+        (memory, offset): (&Region, usize),
+        bytes: usize,
+    ) {
+        store(&mut self.store_choice, (payload, start), (memory, offset), bytes);
+    }
+
+    /// Writes a record with a piece of a frame's payload, which as a rule is all of it, unless the ring is too full.
+    pub fn push_piece(
+        &mut self,
+        header: &Header,
+        payload: &Region,
+        start: usize,
+        piece: Range<usize>,
+    ) -> bool {
+        let (start, bytes) = (start + piece.start, piece.len());
+        assert!(bytes <= payload_bytes(self.ring.lap_bytes as usize), "a piece is too large for its ring");
         let next = self.ring.after(self.written, bytes);
         if !self.has_room(next) {
             return false;
         }
         let (memory, offset) = (self.ring.lines.region(), self.ring.offset(self.written) + LINE_BYTES);
-        let is_long = bytes >= LONG_PAYLOAD_BYTES && !payload.is_scattered();
-        if is_long {
-            self.store_choice.copy((payload, start), (memory, offset), bytes);
-        } else {
-            // The reader's processor fetches ahead, and may have taken back the lines that were claimed.
-            memory.hint(offset, bytes.min(PREFETCHED_BYTES), Intent::Write);
-            payload.copy_to(start, memory, offset, bytes);
-        }
+        store(&mut self.store_choice, (payload, start), (memory, offset), bytes);
         let record_bytes = (next - self.written) as usize;
-        self.publish(header, IN_RING, next);
+        self.publish(header, ((piece.start * PIECES + bytes) as u64) << PIECE_SHIFT, next);
         self.clean_from = next + self.ring.lap_bytes;
         if record_bytes <= SHARED_RECORD_BYTES {
             self.ring.lines.region().hint(offset, record_bytes - LINE_BYTES, Intent::Share);
         }
-        if !is_long {
+        if !is_long(payload, bytes) {
             self.claim_ahead(record_bytes);
         }
         true
@@ -245,6 +276,26 @@ impl Writer {
     }
 }
 
+fn is_long(payload: &Region, bytes: usize) -> bool {
+    bytes >= LONG_PAYLOAD_BYTES && !payload.is_scattered()
+}
+
+#[inline(always)]
+fn store(
+    choice: &mut StoreChoice,
+    (payload, start): (&Region, usize),
+    (memory, offset): (&Region, usize),
+    bytes: usize,
+) {
+    if is_long(payload, bytes) {
+        choice.copy((payload, start), (memory, offset), bytes);
+    } else {
+        // The reader's processor fetches ahead, and may have taken back the lines that were claimed.
+        memory.hint(offset, bytes.min(PREFETCHED_BYTES), Intent::Write);
+        payload.copy_to(start, memory, offset, bytes);
+    }
+}
+
 pub struct Reader {
     ring: Ring,
     read: u64,
@@ -269,15 +320,16 @@ impl Reader {
             *value = word.load(Relaxed);
         }
         let (header, offset) = (Header::from_words(header), self.ring.offset(self.read));
-        let (place, next) = match last.load(Relaxed) {
-            _ if header.length() <= ENCLOSED_BYTES => {
-                (Place::InRing(offset + HEAD_BYTES), self.read + LINE_BYTES as u64)
-            }
-            IN_RING => {
-                self.memory().hint(offset + LINE_BYTES, header.length().min(PREFETCHED_BYTES), Intent::Read);
-                (Place::InRing(offset + LINE_BYTES), self.ring.after(self.read, header.length()))
-            }
-            number => (Place::Swapped(number), self.read + LINE_BYTES as u64),
+        let last = last.load(Relaxed);
+        let (place, next) = if header.length() <= ENCLOSED_BYTES {
+            (Place::Enclosed(offset + HEAD_BYTES), self.read + LINE_BYTES as u64)
+        } else if let Some(name) = NonZeroU32::new(last as u32 % (1 << PIECE_SHIFT)) {
+            (Place::Pooled(name), self.ring.after_pooled(self.read, header.length()))
+        } else {
+            let (offset, piece) = (offset + LINE_BYTES, (last >> PIECE_SHIFT) as usize);
+            let (start, bytes) = (piece / PIECES, piece % PIECES);
+            self.memory().hint(offset, bytes.min(PREFETCHED_BYTES), Intent::Read);
+            (Place::InRing { offset, start, bytes }, self.ring.after(self.read, bytes))
         };
         self.read = next;
         self.prefetch();

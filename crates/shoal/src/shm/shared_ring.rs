@@ -71,6 +71,9 @@ enum Push {
     Locked,
 }
 
+/// Writes a frame to a ring that is locked, and says whether all of it has found room.
+pub type Write<'a> = &'a mut dyn FnMut(&mut Writer, &Header) -> bool;
+
 /// One sender's end of all the rings to one receiver, on one lane.
 pub struct SharedWriter {
     receiver: Local,
@@ -108,49 +111,43 @@ impl SharedWriter {
         self.is_locked_out
     }
 
+    /// Whether a long frame would find room, or could try another ring.
+    pub fn has_ample_room(&mut self) -> bool {
+        self.writer.resume_at(self.preamble.0.word(WRITTEN_OFFSET).load(Relaxed) & !LOCKED);
+        self.preamble.0.word(POPPED_OFFSET).load(Relaxed) >= self.end || self.writer.has_ample_room()
+    }
+
     /// Writes a frame, unless no ring can take it yet.
     #[inline(never)]
-    pub fn push(
-        &mut self,
-        node_memory: &NodeMemory,
-        header: &Header,
-        payload: &Region,
-        start: usize,
-    ) -> bool {
+    pub fn push(&mut self, node_memory: &NodeMemory, header: &Header, write: Write) -> bool {
         let header = &header.with_origin(self.origin as u32);
         // Acquire: pairs with the release in `set_popped`.
         let may_move = |this: &Self| this.preamble.0.word(POPPED_OFFSET).load(Acquire) >= this.end;
-        let mut outcome = self.push_here(header, payload, start, LOCK_TRIES);
+        let mut outcome = self.push_here(header, write, LOCK_TRIES);
         if outcome != Push::Done && may_move(self) {
-            outcome = self.push_elsewhere(node_memory, header, payload, start);
+            outcome = self.push_elsewhere(node_memory, header, write);
         }
         self.is_locked_out = outcome == Push::Locked;
         outcome == Push::Done
     }
 
     #[inline]
-    fn push_here(&mut self, header: &Header, payload: &Region, start: usize, tries: usize) -> Push {
+    fn push_here(&mut self, header: &Header, write: Write, tries: usize) -> Push {
         let Some(written) = self.preamble.lock(tries) else { return Push::Locked };
         self.writer.resume_at(written);
-        let is_done = self.writer.push(header, payload, start);
+        let is_done = write(&mut self.writer, header);
         self.preamble.unlock(self.writer.position());
-        if !is_done {
-            return Push::Full;
+        // Even if the frame is not done, some pieces of it may be.
+        if self.writer.position() != written {
+            self.end = self.writer.position();
         }
-        self.end = self.writer.position();
-        Push::Done
+        if is_done { Push::Done } else { Push::Full }
     }
 
     /// Tries the next shared ring that is not locked, or the reserve if all are. A sender with frames for hundreds of full
     /// rings comes here for each in every pass, so it looks no further. A full ring will be emptied, and that wakes it.
     #[cold]
-    fn push_elsewhere(
-        &mut self,
-        node_memory: &NodeMemory,
-        header: &Header,
-        payload: &Region,
-        start: usize,
-    ) -> Push {
+    fn push_elsewhere(&mut self, node_memory: &NodeMemory, header: &Header, write: Write) -> Push {
         for step in 0..=SHARED_RINGS {
             self.turn += 1;
             let index = if step < SHARED_RINGS {
@@ -159,13 +156,12 @@ impl SharedWriter {
                 self.origin
             };
             let mut moved = Self::on_ring(node_memory, self.receiver, self.origin, index);
-            match moved.push_here(header, payload, start, 1) {
-                Push::Locked => {}
-                Push::Full => return Push::Full,
-                Push::Done => {
-                    *self = Self { turn: self.turn, ..moved };
-                    return Push::Done;
-                }
+            let outcome = moved.push_here(header, write, 1);
+            if moved.end > 0 {
+                *self = Self { turn: self.turn, ..moved };
+            }
+            if outcome != Push::Locked {
+                return outcome;
             }
         }
         unreachable!("nobody else locks the reserve")

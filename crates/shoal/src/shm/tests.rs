@@ -61,9 +61,9 @@ fn receive(node: &mut Node) -> Vec<Vec<u8>> {
 #[test]
 fn frames_of_every_size_arrive_in_order_though_both_ends_sleep_at_once() {
     let ([mut sender, mut receiver], _) = node(64);
-    let largest = sender.frame_bytes();
-    let frame = move |index: usize| vec![index as u8; index * 37 % (largest + 1)];
-    let frames = 3 * largest;
+    let largest = limits::FRAME_BYTES;
+    let frame = move |index: usize| vec![index as u8; index * 37 % ((largest >> (index % 6)) + 1)];
+    let frames = 3 * 4096;
     let sending = thread::spawn(move || {
         for index in 0..frames {
             send(&mut sender, 1, &frame(index));
@@ -94,8 +94,8 @@ fn frames_of_every_size_arrive_in_order_though_both_ends_sleep_at_once() {
 fn old_payload_is_never_taken_for_a_frame() {
     let ([mut sender, mut receiver], _) = node(64);
     let lap_bytes = sender.node_memory().ring_bytes();
-    // It is too long for a swap buffer.
-    let words = sender.frame_bytes() / 8;
+    // It is the longest that stays out of the pool.
+    let words = lap_bytes / limits::UNPOOLED_LAP_DIVISOR / 8;
     // Each word of this payload is the stamp that a record at its place would have in the next lap.
     let stamps =
         (64..).step_by(8).take(words).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
@@ -107,11 +107,111 @@ fn old_payload_is_never_taken_for_a_frame() {
 }
 
 #[test]
-fn a_swapped_payload_stays_whole_while_its_receiver_sends_and_other_pairs_swap() {
+fn nor_is_old_payload_that_pooled_frames_have_skipped() {
+    let ([mut sender, mut receiver], _) = node(64);
+    let lap_bytes = sender.node_memory().ring_bytes();
+    let words = lap_bytes / limits::UNPOOLED_LAP_DIVISOR / 8;
+    let stamps =
+        (64..).step_by(8).take(words).flat_map(|offset| (2 * lap_bytes as u64 + offset + 1).to_ne_bytes());
+    let mut payloads = vec![stamps.collect::<Vec<u8>>()];
+    payloads.resize(1 + 2 * limits::POOLED_BYTES_A_RING / limits::FRAME_BYTES, vec![1; limits::FRAME_BYTES]);
+    payloads.resize(payloads.len() + lap_bytes / 64, Vec::new());
+    for payload in payloads {
+        send(&mut sender, 1, &payload);
+        assert!(receive(&mut receiver) == [payload]);
+    }
+}
+
+/// Takes all that is free of a node's pool, as if for processes that have stopped. Returns how much that was.
+fn drain_pool(node: &Node) -> usize {
+    let pool = pool::Pool::new(node.node_memory().pool(), 0, 1);
+    let count = |bytes| std::iter::from_fn(|| pool.take_free(bytes)).count() * bytes;
+    count(limits::FRAME_BYTES) + count(1024)
+}
+
+#[test]
+fn with_all_of_the_pool_held_by_others_frames_of_every_size_still_arrive_in_order() {
+    for locals in [2, 64, 192] {
+        let ([mut receiver, mut sender], _) = node(locals);
+        drain_pool(&sender);
+        let payloads: Vec<Vec<u8>> = (0..60)
+            .map(|index| {
+                (0..limits::FRAME_BYTES >> (index % 15)).map(|at| (at / 251 + index) as u8).collect()
+            })
+            .collect();
+        payloads.iter().for_each(|payload| send(&mut sender, 0, payload));
+        let mut received = receive(&mut receiver);
+        while received.len() < payloads.len() {
+            sender.gather();
+            received.extend(receive(&mut receiver));
+        }
+        assert!(received == payloads && !sender.has_backlog());
+    }
+}
+
+#[test]
+fn the_pieces_of_a_frame_that_was_given_up_spoil_no_other() {
+    let ([mut receiver, mut sender], _) = node(64);
+    drain_pool(&sender);
+    send(&mut sender, 0, &[1; 50_000]);
+    assert!(receive(&mut receiver).is_empty());
+    sender.forget(0);
+    send(&mut sender, 0, &[2; 3000]);
+    assert_eq!(receive(&mut receiver), [[2; 3000]]);
+}
+
+#[test]
+fn a_receiver_that_stops_holds_only_a_bounded_part_of_the_pool() {
+    let ([mut sender, mut stopped], _) = node(64);
+    let whole_bytes = drain_pool(&node::<1>(64).0[0]);
+    for index in 0..200 {
+        send(&mut sender, 1, &[0; limits::FRAME_BYTES]);
+        if index < 100 {
+            receive(&mut stopped);
+        }
+    }
+    assert!(whole_bytes - drain_pool(&sender) <= 2 * limits::POOLED_BYTES_A_RING);
+}
+
+#[test]
+fn halos_on_a_dense_node_go_on_in_the_buffers_of_their_first_exchanges() {
+    for locals in [64, 192] {
+        let (mut nodes, _) = node::<5>(locals);
+        let payload = [7; limits::FRAME_BYTES];
+        for exchange in 0..20 {
+            for (me, other) in (0..5).flat_map(|me| (1..5).map(move |distance| (me, (me + distance) % 5))) {
+                send(&mut nodes[me], other, &payload);
+                assert!(!nodes[me].has_backlog());
+            }
+            assert!(nodes.iter_mut().all(|node| receive(node) == [payload; 4]));
+            if exchange == 1 {
+                drain_pool(&nodes[0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn rings_and_pool_stay_within_their_budget() {
+    for locals in [1, 2, 16, 17, 48, 64, 65, 66, 128, 192, 256] {
+        let ([node], _) = node(locals);
+        let memory = node.node_memory();
+        let (rings, lap_bytes) = match memory.rings() - memory.pair_rings() {
+            0 => (2 * (locals - 1), memory.ring_bytes()),
+            shared => (shared, memory.lap_bytes(memory.pair_rings())),
+        };
+        let ring_bytes = lap_bytes + ring::payload_bytes(memory.ring_bytes());
+        assert!(locals * rings * ring_bytes + drain_pool(&node) <= 118 << 20, "{locals} processes");
+    }
+}
+
+#[test]
+fn a_pooled_payload_stays_whole_while_its_receiver_sends_and_other_pairs_do() {
     let (mut nodes, _) = node::<3>(3);
     let mut counts = [[[0; 2]; 3]; 3];
-    let payload =
-        |from: usize, to: usize, index: usize| vec![(index * 9 + from * 3 + to) as u8; index * 4099 % 80_000];
+    let payload = |from: usize, to: usize, index: usize| {
+        vec![(index * 9 + from * 3 + to) as u8; index * 4099 % (limits::FRAME_BYTES + 1)]
+    };
     let mut next = |from: usize, to: usize, is_received: bool| {
         counts[from][to][usize::from(is_received)] += 1;
         payload(from, to, counts[from][to][usize::from(is_received)])
@@ -230,28 +330,43 @@ fn receive_with_senders(node: &mut Node) -> Vec<(usize, Vec<u8>)> {
 fn rings_between_all_pairs_of_a_node_of_256_leave_room_for_the_staging() {
     const RECEIVERS: usize = 4;
     let (mut nodes, file) = node::<64>(256);
+    // With no buffers to be had, the rings carry everything.
+    let pool_bytes = drain_pool(&nodes[0]);
     let before = resident_bytes(&file);
-    let frame = vec![7; nodes[0].frame_bytes() - 100];
+    let frame = vec![7; 4096 - 100];
     for receiver in 0..RECEIVERS {
         for sender in &mut nodes[RECEIVERS..] {
             (0..4).for_each(|_| send(sender, receiver, &frame));
         }
         let mut received = 0;
-        while let count @ 1.. = receive(&mut nodes[receiver]).len() {
-            received += count;
+        while received < 4 * (nodes.len() - RECEIVERS) {
+            received += receive(&mut nodes[receiver]).len();
             nodes[RECEIVERS..].iter_mut().for_each(Node::gather);
         }
-        assert_eq!(received, 4 * (nodes.len() - RECEIVERS));
     }
     // Sixty senders fill all the shared rings, so further ones would add nothing.
-    assert!((resident_bytes(&file) - before) / RECEIVERS * 256 < (240 << 20) - limits::STAGING_BYTES);
+    assert!(
+        (resident_bytes(&file) - before) / RECEIVERS * 256 + pool_bytes < (240 << 20) - limits::STAGING_BYTES
+    );
 }
 
 #[test]
 fn frames_of_many_senders_stay_in_order_in_shared_rings_though_all_sleep() {
+    send_from_many(false);
+}
+
+#[test]
+fn so_do_those_that_go_in_pieces() {
+    send_from_many(true);
+}
+
+fn send_from_many(is_pool_drained: bool) {
     const FRAMES: usize = 400;
     let ([mut receiver, senders @ ..], _) = node::<41>(192);
-    let largest = receiver.frame_bytes();
+    if is_pool_drained {
+        drain_pool(&receiver);
+    }
+    let largest = 8 << 10;
     let frame =
         move |from: usize, index: usize| vec![(from + index) as u8; index * from * 37 % (largest + 1)];
     let mut received = vec![0; senders.len()];

@@ -7,7 +7,7 @@ use super::posted_queue::Posted;
 use super::unexpected_queue::Key;
 use super::{Incoming, Pattern};
 use crate::base::Outcome;
-use crate::base::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
+use crate::base::limits::{FETCH_BYTES, WILDCARD_BURST};
 use crate::worker::{PeerTable, Worker};
 
 impl<M: Clone> Incoming<M> {
@@ -76,12 +76,6 @@ impl<M: Clone> Incoming<M> {
         worker.copy(At(&data.memory, 0), At(&buffer.memory, 0), data.bytes);
         worker.requests.complete(request, Ok(Outcome::Received(envelope)));
         true
-    }
-
-    /// Whether a recent receive names `source` and has yet to complete.
-    pub fn expects(&self, source: Rank) -> bool {
-        self.posted.latest().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
-            || self.transfers.contains_key(&source)
     }
 
     pub(super) fn turn(&self, source: Rank) -> u64 {

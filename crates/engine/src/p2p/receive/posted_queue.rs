@@ -72,11 +72,6 @@ impl<M> PostedQueue<M> {
         self.line.iter_mut().chain(self.filed.values_mut().flatten())
     }
 
-    /// The receives that are not filed, the newest first.
-    pub fn latest(&self) -> impl Iterator<Item = &Posted<M>> {
-        self.line.iter().rev()
-    }
-
     #[inline(always)]
     pub fn push(&mut self, posted: Posted<M>) {
         self.line.push(posted);

@@ -2,7 +2,6 @@
 //! [rendezvous](super::rendezvous).
 
 mod accounts;
-mod trade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -126,8 +125,6 @@ struct Outbox<M> {
     /// Patterns that were asked for and that nothing held matches yet.
     wanted: FxHashSet<Option<Tag>>,
     announced: BTreeMap<u64, Message<M>>,
-    /// The number of the last message that was [traded](trade).
-    last_traded: Option<u64>,
     /// Messages that have had their CTS, with what remains to be sent of each.
     cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
@@ -154,7 +151,6 @@ impl<M: Clone> Outbox<M> {
             held_by_tag,
             wanted,
             announced,
-            last_traded: None,
             cleared,
         }
     }
@@ -497,13 +493,11 @@ pub(crate) struct Outgoing<M> {
     accounts: Option<Box<accounts::Accounts>>,
     /// The receivers that have sent a CTS and are still due fragments.
     streaming: Vec<Rank>,
-    /// How many more messages are not to be [traded](trade).
-    abstentions: u32,
 }
 
 impl<M: Clone> Outgoing<M> {
     pub fn new() -> Self {
-        Self { outboxes: FxHashMap::default(), accounts: None, streaming: Vec::new(), abstentions: 0 }
+        Self { outboxes: FxHashMap::default(), accounts: None, streaming: Vec::new() }
     }
 
     /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it
