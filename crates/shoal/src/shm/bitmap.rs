@@ -11,7 +11,7 @@ pub fn words(count: usize) -> usize {
 }
 
 /// The positions of the ones in word `index` of a bitmap.
-pub fn ones(index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+pub fn ones(index: usize, mut word: u64) -> impl Iterator<Item = usize> + Clone {
     std::iter::from_fn(move || {
         let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
         word &= word - 1;

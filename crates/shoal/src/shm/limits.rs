@@ -40,14 +40,21 @@ pub const POOL_BYTES_A_PROCESS: usize = 2 << 20;
 /// The largest payload inside a node, which is the longest eager message.
 pub const FRAME_BYTES: usize = 64 << 10;
 
+/// What stays unused after each buffer. A processor fetches beyond the end of what it copies, and would take the lines of the
+/// next buffer from the two processes that use it.
+pub const BUFFER_GAP_BYTES: usize = 4 << 10;
+
 /// How much of its share of the pool a process may keep.
 pub const KEPT_PERCENT: usize = 75;
 
 /// How many buffers a process keeps for one other.
 pub const KEPT_PAIR_BUFFERS: usize = 16;
 
-/// How much of the pool the frames in one ring may hold.
+/// How much the pooled payloads of one ring may hold. Their buffers take up to twice as much.
 pub const POOLED_BYTES_A_RING: usize = 4 * FRAME_BYTES;
+
+/// A fragment of a long message follows only while less than so many eighths of its ring are taken. It must be over two.
+pub const AMPLE_EIGHTHS: u64 = 3;
 
 /// In a stream that goes one way, a payload stays out of the pool if a lap of the ring holds so many like it.
 pub const UNPOOLED_LAP_DIVISOR: usize = 8;

@@ -66,7 +66,7 @@ pub struct NodeMemory {
     /// The store's body, cached here to save a pointer chase.
     body: Lines,
     locals: usize,
-    field_bytes: usize,
+    field_words: u16,
     rings: Rings,
 }
 
@@ -139,7 +139,13 @@ impl NodeMemory {
         let body_bytes = pool_offset + rings.pool_bytes(locals);
         let store = Store::open(file, locals, slot_offset(locals), body_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self { body: Lines::new(store.body.clone()), store: Arc::new(store), locals, field_bytes, rings })
+        Ok(Self {
+            body: Lines::new(store.body.clone()),
+            store: Arc::new(store),
+            locals,
+            field_words: (field_bytes / size_of::<u64>()).try_into().map_err(io::Error::other)?,
+            rings,
+        })
     }
 
     pub fn locals(&self) -> usize {
@@ -187,23 +193,26 @@ impl NodeMemory {
     /// One word of a field in `owner`'s control block.
     #[inline]
     pub fn word(&self, owner: Local, field: Field, index: usize) -> &AtomicU64 {
-        &self.body.as_flattened()[self.field_offset(owner, field) / size_of::<u64>() + index]
+        &self.body.as_flattened()[self.first_word(owner, field) + index]
     }
 
     /// One futex of a field in `owner`'s control block.
     #[inline]
     pub fn futex(&self, owner: Local, field: Field, index: usize) -> &AtomicU32 {
-        self.body.region().futex(self.field_offset(owner, field) + index * size_of::<u32>())
+        self.body.region().futex(self.first_word(owner, field) * size_of::<u64>() + index * size_of::<u32>())
     }
 
-    #[inline]
-    fn field_offset(&self, owner: Local, field: Field) -> usize {
-        (owner * FIELDS + field as usize) * self.field_bytes
+    /// The narrow types spare it the checks for overflow.
+    #[inline(always)]
+    fn first_word(&self, owner: Local, field: Field) -> usize {
+        (owner as u32 as usize * FIELDS + field as usize) * usize::from(self.field_words)
     }
 
     /// Where one of the rings to `receiver` starts, or its preamble if it has one.
     fn ring_offset(&self, receiver: Local, index: usize) -> usize {
-        self.locals * FIELDS * self.field_bytes + receiver * self.rings.bytes() + self.rings.offset(index)
+        self.first_word(self.locals, Field::Asleep) * size_of::<u64>()
+            + receiver * self.rings.bytes()
+            + self.rings.offset(index)
     }
 
     /// `None` unless the node is dense.

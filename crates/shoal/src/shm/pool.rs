@@ -25,11 +25,17 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use arrayvec::ArrayVec;
 use shoal_os::Region;
 
-use super::limits::{FRAME_BYTES, KEPT_PAIR_BUFFERS, KEPT_PERCENT, PAGE_BYTES, POOLED_BYTES_A_RING};
+use super::limits::{
+    BUFFER_GAP_BYTES, FRAME_BYTES, KEPT_PAIR_BUFFERS, KEPT_PERCENT, PAGE_BYTES, POOLED_BYTES_A_RING,
+};
 use super::node_memory::Local;
 
 const SLAB_BYTES: usize = FRAME_BYTES;
+/// The gap after a slab is never touched, and so takes no memory.
+const SLAB_PITCH_BYTES: usize = SLAB_BYTES + BUFFER_GAP_BYTES;
 const UNIT_BYTES: usize = SLAB_BYTES / u64::BITS as usize;
+/// Room for the words of the largest pool.
+const WORDS_BYTES: usize = 16 << 10;
 /// The low bits of a buffer's name: one more than the logarithm of its units.
 const SIZE_BITS: u32 = 3;
 
@@ -60,7 +66,7 @@ impl Buffer {
     /// Where it lies in the [pool's memory](Pool::memory).
     #[inline(always)]
     pub fn offset(self) -> usize {
-        self.unit() * UNIT_BYTES
+        self.unit() * UNIT_BYTES + self.unit() / u64::BITS as usize * BUFFER_GAP_BYTES
     }
 
     /// Its bits in its slab's word.
@@ -69,10 +75,10 @@ impl Buffer {
     }
 }
 
-/// The size of the smallest buffer that holds `bytes`.
+/// The size of the smallest buffer that holds `bytes`, and the gap after them.
 #[inline(always)]
 fn size_for(bytes: usize) -> u32 {
-    ((bytes - 1) / (UNIT_BYTES / 2) | 1).ilog2() + 1
+    ((bytes + (BUFFER_GAP_BYTES - 1)).min(SLAB_BYTES - 1) / (UNIT_BYTES / 2)).ilog2() + 1
 }
 
 /// The first unit of a free buffer of this size, in a slab whose word is `taken`.
@@ -85,7 +91,7 @@ fn first_free(taken: u64, size: u32) -> Option<usize> {
 
 /// The memory that a pool of about `bytes` needs: the slabs, and then their words.
 pub fn footprint_bytes(bytes: usize) -> usize {
-    bytes - bytes % SLAB_BYTES + PAGE_BYTES
+    (bytes / SLAB_BYTES * SLAB_PITCH_BYTES + WORDS_BYTES).next_multiple_of(PAGE_BYTES)
 }
 
 /// What a process has for one other.
@@ -114,7 +120,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(memory: Region, me: Local, locals: usize) -> Self {
-        let slabs = (memory.len() - PAGE_BYTES) / SLAB_BYTES;
+        let slabs = (memory.len() - WORDS_BYTES) / SLAB_PITCH_BYTES;
         Self {
             memory,
             slabs,
@@ -229,7 +235,7 @@ impl Pool {
     }
 
     fn word(&self, slab: usize) -> &AtomicU64 {
-        self.memory.word(self.slabs * SLAB_BYTES + slab * size_of::<u64>())
+        self.memory.word(self.slabs * SLAB_PITCH_BYTES + slab * size_of::<u64>())
     }
 }
 
@@ -247,9 +253,10 @@ mod tests {
                 pool.keep(0, held.swap_remove(turn % held.len()));
                 continue;
             };
-            assert!((bytes..(2 * bytes).max(UNIT_BYTES + 1)).contains(&buffer.bytes()));
+            assert!((bytes..2 * (bytes + BUFFER_GAP_BYTES)).contains(&buffer.bytes()));
             let is_apart = |it: &Buffer| {
-                it.offset() + it.bytes() <= buffer.offset() || buffer.offset() + buffer.bytes() <= it.offset()
+                it.offset() + it.bytes() <= buffer.offset()
+                    || buffer.offset() + buffer.bytes().max(bytes + BUFFER_GAP_BYTES) <= it.offset()
             };
             assert!(held.iter().chain(&pool.shelves[0].buffers).all(is_apart));
             held.push(buffer);

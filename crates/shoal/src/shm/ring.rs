@@ -22,8 +22,8 @@ use shoal_os::Intent;
 use shoal_wire::{HEADER_BYTES, Header};
 
 use super::limits::{
-    APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, POOLED_BYTES_A_RING, PREFETCHED_BYTES,
-    SHARED_RECORD_BYTES,
+    AMPLE_EIGHTHS, APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, POOLED_BYTES_A_RING,
+    PREFETCHED_BYTES, SHARED_RECORD_BYTES,
 };
 // From the parent, so that tests/interleavings.rs can put its model checker's in their place.
 use super::{Line, Lines, Region, StoreChoice, bitmap, fence};
@@ -38,6 +38,9 @@ pub const ENCLOSED_BYTES: usize = LINE_BYTES - HEAD_BYTES;
 /// It has the name of a buffer below them.
 const PIECE_SHIFT: u32 = 24;
 const PIECES: usize = 1 << 20;
+
+/// Where a ring with several writers is clean from.
+const NEVER_CLEAN: u64 = u64::MAX;
 
 /// The words of a ring's first line.
 const READ: usize = 0;
@@ -65,10 +68,17 @@ pub const fn footprint_bytes(lap_bytes: usize) -> usize {
     APART_BYTES + lap_bytes + payload_bytes(lap_bytes)
 }
 
+/// Positions count bytes in 64 bits, which last for centuries.
+#[inline(always)]
+fn line_after(position: u64) -> u64 {
+    position.wrapping_add(LINE_BYTES as u64)
+}
+
 /// What the two ends work out alike.
 struct Ring {
     lines: Lines,
-    lap_bytes: u64,
+    /// One less than the bytes of a lap.
+    mask: u32,
     /// By how much a pooled payload's size is shifted, to give what its record skips.
     skip_shift: u32,
 }
@@ -76,12 +86,17 @@ struct Ring {
 impl Ring {
     fn new(memory: Region, lap_bytes: usize) -> Self {
         let skip_shift = (POOLED_BYTES_A_RING / lap_bytes).max(1).ilog2();
-        Self { lines: Lines::new(memory), lap_bytes: lap_bytes as u64, skip_shift }
+        Self { lines: Lines::new(memory), mask: lap_bytes as u32 - 1, skip_shift }
     }
 
     #[inline(always)]
     fn offset(&self, position: u64) -> usize {
-        APART_BYTES + (position & (self.lap_bytes - 1)) as usize
+        APART_BYTES + (position as u32 & self.mask) as usize
+    }
+
+    #[inline(always)]
+    fn lap_bytes(&self) -> u64 {
+        u64::from(self.mask) + 1
     }
 
     #[inline(always)]
@@ -92,14 +107,14 @@ impl Ring {
     /// Where the next record starts, after one whose first line is followed by `bytes`.
     #[inline(always)]
     fn after(&self, position: u64, bytes: usize) -> u64 {
-        let next_lap = (position | (self.lap_bytes - 1)) + 1;
+        let next_lap = (position | u64::from(self.mask)) + 1;
         next_lap.min(position + (LINE_BYTES + bytes).next_multiple_of(LINE_BYTES) as u64)
     }
 
     /// Where the next record starts, after one whose pooled payload has `bytes`.
     #[inline(always)]
     fn after_pooled(&self, position: u64, bytes: usize) -> u64 {
-        self.after(position, (bytes >> self.skip_shift).saturating_sub(LINE_BYTES))
+        self.after(position, (bytes >> (self.skip_shift % usize::BITS)).saturating_sub(LINE_BYTES))
     }
 }
 
@@ -134,19 +149,19 @@ impl Writer {
 
     /// Goes on from where another writer of the ring has stopped.
     pub fn resume_at(&mut self, position: u64) {
-        (self.written, self.clean_from) = (position, u64::MAX);
+        (self.written, self.clean_from) = (position, NEVER_CLEAN);
     }
 
-    /// Whether a payload of a quarter of a lap can be pushed now.
+    /// Whether so little is on its way that a long payload should follow now. A deeper queue would not stay in the cache.
     pub fn has_ample_room(&mut self) -> bool {
-        self.has_room(self.ring.after(self.written, self.ring.lap_bytes as usize / 4))
+        self.has_room(self.written + self.ring.lap_bytes() / 8 * (8 - AMPLE_EIGHTHS))
     }
 
     /// Whether a record up to `end` can be pushed now.
     #[inline(always)]
     fn has_room(&mut self, end: u64) -> bool {
         // Strictly less, so that the place of the following stamp is free too.
-        end - self.released < self.ring.lap_bytes || self.ask_for_room(end)
+        end.wrapping_sub(self.released) < self.ring.lap_bytes() || self.ask_for_room(end)
     }
 
     /// Whether the reader has made room for a record up to `end`. If not, this becomes a blocked writer.
@@ -155,7 +170,7 @@ impl Writer {
         let mut look = || {
             // Acquire: pairs with the release in `Reader::release`.
             self.released = self.ring.lines[0][READ].load(Acquire);
-            end - self.released < self.ring.lap_bytes
+            end - self.released < self.ring.lap_bytes()
         };
         if look() {
             return true;
@@ -174,7 +189,7 @@ impl Writer {
     /// Writes a frame of at most [`ENCLOSED_BYTES`], unless the ring is full.
     #[inline(always)]
     pub fn push_enclosed(&mut self, header: &Header, payload: &Region, start: usize) -> bool {
-        let next = self.written + LINE_BYTES as u64;
+        let next = line_after(self.written);
         let has_room = self.has_room(next);
         if has_room {
             let mut word = [0; ENCLOSED_BYTES];
@@ -194,18 +209,29 @@ impl Writer {
     #[inline(always)]
     pub fn push_pooled(&mut self, header: &Header, name: NonZeroU32) {
         let next = self.ring.after_pooled(self.written, header.length());
-        // What is skipped keeps any old payload for another lap.
-        if self.written < self.clean_from && next > self.written + LINE_BYTES as u64 {
-            self.clean_from = self.clean_from.max(next + self.ring.lap_bytes);
+        if self.written < self.clean_from && self.clean_from != NEVER_CLEAN {
+            self.clean_up_to(next);
         }
         self.push_line(header, name.get().into(), next);
     }
 
+    /// Wipes any old payload that could spell the stamp of a later lap, in the lines that a record skips.
+    #[cold]
+    fn clean_up_to(&self, next: u64) {
+        for position in (line_after(self.written)..next).step_by(LINE_BYTES) {
+            let word = &self.ring.line(position)[0];
+            let value = word.load(Relaxed);
+            if value > position && (value - position) % self.ring.lap_bytes() == 1 {
+                word.store(0, Relaxed);
+            }
+        }
+    }
+
     #[inline(always)]
     fn push_line(&mut self, header: &Header, last_word: u64, next: u64) {
-        let ahead = next + 2 * (next - self.written);
+        let ahead = next.wrapping_add(next.wrapping_sub(self.written) << 1);
         self.publish(header, last_word, next);
-        if ahead - self.released < self.ring.lap_bytes {
+        if ahead.wrapping_sub(self.released) < self.ring.lap_bytes() {
             Intent::Write.hint(self.ring.line(ahead));
         }
     }
@@ -229,7 +255,7 @@ impl Writer {
         piece: Range<usize>,
     ) -> bool {
         let (start, bytes) = (start + piece.start, piece.len());
-        assert!(bytes <= payload_bytes(self.ring.lap_bytes as usize), "a piece is too large for its ring");
+        assert!(bytes <= payload_bytes(self.ring.lap_bytes() as usize), "a piece is too large for its ring");
         let next = self.ring.after(self.written, bytes);
         if !self.has_room(next) {
             return false;
@@ -238,7 +264,7 @@ impl Writer {
         store(&mut self.store_choice, (payload, start), (memory, offset), bytes);
         let record_bytes = (next - self.written) as usize;
         self.publish(header, ((piece.start * PIECES + bytes) as u64) << PIECE_SHIFT, next);
-        self.clean_from = next + self.ring.lap_bytes;
+        self.clean_from = next + self.ring.lap_bytes();
         if record_bytes <= SHARED_RECORD_BYTES {
             self.ring.lines.region().hint(offset, record_bytes - LINE_BYTES, Intent::Share);
         }
@@ -252,7 +278,7 @@ impl Writer {
     #[inline(always)]
     fn publish(&mut self, header: &Header, last_word: u64, next: u64) {
         // Old payload could spell the next stamp. Looking first leaves that line in the reader's cache.
-        if next < self.clean_from && self.ring.line(next)[0].load(Relaxed) == next + 1 {
+        if next < self.clean_from && self.ring.line(next)[0].load(Relaxed) == next | 1 {
             self.ring.line(next)[0].store(0, Relaxed);
         }
         let line @ [stamp, words @ .., last] = self.ring.line(self.written);
@@ -261,16 +287,15 @@ impl Writer {
         }
         last.store(last_word, Relaxed);
         // Release: pairs with the acquire in `Reader::pop`.
-        stamp.store(self.written + 1, Release);
+        stamp.store(self.written | 1, Release);
         Intent::Share.hint(line);
         self.written = next;
     }
 
     /// Takes the lines for another record like the last from the reader's cache, except the one that it polls.
     fn claim_ahead(&self, record_bytes: usize) {
-        let (start, bytes) =
-            (self.written + LINE_BYTES as u64, record_bytes.clamp(APART_BYTES, CLAIMED_BYTES));
-        if start + bytes as u64 - self.released < self.ring.lap_bytes {
+        let (start, bytes) = (line_after(self.written), record_bytes.clamp(APART_BYTES, CLAIMED_BYTES));
+        if start + bytes as u64 - self.released < self.ring.lap_bytes() {
             self.ring.lines.region().hint(self.ring.offset(start), bytes, Intent::Write);
         }
     }
@@ -299,12 +324,19 @@ fn store(
 pub struct Reader {
     ring: Ring,
     read: u64,
-    released: u64,
+    /// The position at which the writer is next told of room.
+    release_at: u64,
 }
 
 impl Reader {
     pub fn new(memory: Region, lap_bytes: usize) -> Self {
-        Self { ring: Ring::new(memory, lap_bytes), read: 0, released: 0 }
+        Self { ring: Ring::new(memory, lap_bytes), read: 0, release_at: lap_bytes as u64 / 4 }
+    }
+
+    /// Whether [`pop`](Self::pop) would find a record.
+    #[inline(always)]
+    pub fn has_record(&self) -> bool {
+        self.ring.line(self.read)[0].load(Relaxed) == self.read | 1
     }
 
     /// The next frame, and where its payload lies until the next [`release`](Self::release).
@@ -312,7 +344,7 @@ impl Reader {
     pub fn pop(&mut self) -> Option<(Header, Place)> {
         let [stamp, words @ .., last] = self.ring.line(self.read);
         // Acquire: pairs with the release in `Writer::publish`.
-        if stamp.load(Acquire) != self.read + 1 {
+        if stamp.load(Acquire) != self.read | 1 {
             return None;
         }
         let mut header = [0u64; HEADER_WORDS];
@@ -322,8 +354,11 @@ impl Reader {
         let (header, offset) = (Header::from_words(header), self.ring.offset(self.read));
         let last = last.load(Relaxed);
         let (place, next) = if header.length() <= ENCLOSED_BYTES {
-            (Place::Enclosed(offset + HEAD_BYTES), self.read + LINE_BYTES as u64)
+            (Place::Enclosed(offset + HEAD_BYTES), line_after(self.read))
         } else if let Some(name) = NonZeroU32::new(last as u32 % (1 << PIECE_SHIFT)) {
+            if header.length() >= POOLED_BYTES_A_RING / 8 {
+                self.release_at = self.read;
+            }
             (Place::Pooled(name), self.ring.after_pooled(self.read, header.length()))
         } else {
             let (offset, piece) = (offset + LINE_BYTES, (last >> PIECE_SHIFT) as usize);
@@ -353,12 +388,12 @@ impl Reader {
     }
 
     /// Lets the writer reuse what has been popped, and says whether it was told. It is told once in a quarter
-    /// of a lap, which always leaves it room for the largest frame.
+    /// of a lap, which always leaves it room for the largest frame, and after each long one.
     #[inline]
     pub fn release(&mut self) -> bool {
-        let is_due = self.read - self.released >= self.ring.lap_bytes / 4;
+        let is_due = self.read >= self.release_at;
         if is_due {
-            self.released = self.read;
+            self.release_at = self.read + self.ring.lap_bytes() / 4;
             // Release: pairs with the acquire in `Writer::has_room`.
             self.ring.lines[0][READ].store(self.read, Release);
         }

@@ -41,7 +41,7 @@ impl RingPoller {
             if self.taken < self.quota
                 && let Some(frame) = pop(self.ring)
             {
-                self.taken += 1;
+                self.taken = self.taken.wrapping_add(1);
                 self.goes_again = self.quota == 1;
                 return Some(frame);
             }
@@ -72,7 +72,8 @@ impl RingPoller {
 
     #[inline(always)]
     fn step(&mut self) {
-        self.ring = if self.ring + 1 == self.rings { 0 } else { self.ring + 1 };
+        let next = self.ring.wrapping_add(1);
+        self.ring = if next == self.rings { 0 } else { next };
         self.taken = 0;
     }
 }

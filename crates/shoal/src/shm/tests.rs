@@ -126,7 +126,7 @@ fn nor_is_old_payload_that_pooled_frames_have_skipped() {
 fn drain_pool(node: &Node) -> usize {
     let pool = pool::Pool::new(node.node_memory().pool(), 0, 1);
     let count = |bytes| std::iter::from_fn(|| pool.take_free(bytes)).count() * bytes;
-    count(limits::FRAME_BYTES) + count(1024)
+    count(limits::FRAME_BYTES) + 2 * count(limits::BUFFER_GAP_BYTES)
 }
 
 #[test]
