@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{PoisonError, RwLock};
 
-use crate::handle::{self, FIRST_MADE, Handle};
+use crate::handle::{self, FIRST_MADE, Handle, PREDEFINED_TYPES};
 use crate::number::{self, Number};
 use crate::{Ref, c, recorded, refuse, section, sentinel};
 
@@ -95,6 +95,10 @@ pub fn widened(datatype: Handle) -> Option<Handle> {
 /// C's datatype for a promoted one. `generate/constants.rs` has the values.
 #[inline]
 fn meaning(datatype: Handle) -> Option<Handle> {
+    if PREDEFINED_TYPES.contains(&datatype) { None } else { meaning_of_other(datatype) }
+}
+
+fn meaning_of_other(datatype: Handle) -> Option<Handle> {
     let wide = |offset| widened(datatype.wrapping_sub(offset));
     if wide(handle::widen(c::TOO_WIDE)).is_some() {
         refuse(
@@ -145,8 +149,20 @@ pub fn confirm_wide(datatype: Handle) {
 }
 
 /// Ends the job if a buffer that the call uses has numbers of another size than its datatype, or may have.
-#[inline(never)]
+#[inline(always)]
 pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
+    // SAFETY: the caller's contract.
+    unsafe {
+        let held = section::number(buffer);
+        if !(PREDEFINED_TYPES.contains(&datatype) && held.is_some() && held == Number::of(datatype)) {
+            check_unlike(datatype, buffer, count);
+        }
+    }
+}
+
+/// For all but a predefined datatype of the buffer's own numbers.
+#[inline(never)]
+unsafe fn check_unlike(datatype: Handle, buffer: Ref, count: Option<i64>) {
     // SAFETY: the caller's contract.
     unsafe {
         if section::first(buffer) == sentinel::IN_PLACE {

@@ -10,7 +10,7 @@ impl<T> List<T> {
         Self(OnceLock::new())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, is_wanted: impl Fn(&T) -> bool) -> Option<&T> {
         let links = iter::successors(self.0.get(), |link| link.1.0.get());
         links.map(|link| &link.0).find(|item| is_wanted(item))

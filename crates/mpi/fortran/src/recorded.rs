@@ -9,7 +9,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::handle::Handle;
+use crate::handle::{Handle, PREDEFINED_TYPES};
 use crate::number::Number;
 use crate::object::Object;
 use crate::{Ref, c, kinds, refuse, section};
@@ -73,8 +73,16 @@ pub fn assume_narrow(datatypes: &mut [Handle]) -> bool {
 }
 
 /// Gives such a datatype the size of its buffer's reals.
-#[inline]
+#[inline(always)]
 pub unsafe fn promote(datatypes: &mut [Handle], buffer: Ref) {
+    if IS_REAL_WIDE.load(Relaxed) || !datatypes.iter().all(|it| PREDEFINED_TYPES.contains(it)) {
+        // SAFETY: the caller's contract.
+        unsafe { promote_each(datatypes, buffer) };
+    }
+}
+
+#[inline(never)]
+unsafe fn promote_each(datatypes: &mut [Handle], buffer: Ref) {
     for datatype in datatypes {
         // SAFETY: the caller's contract.
         let has_reals_of = |bytes| unsafe { section::number(buffer) } == Some(Number::Real(bytes));

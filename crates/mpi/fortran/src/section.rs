@@ -257,6 +257,17 @@ pub unsafe fn array_bytes(descriptor: Ref) -> Option<i64> {
         .try_fold(head.element_bytes() as i64, |bytes, each| bytes.checked_mul(each.extent() as i64))
 }
 
+/// A quick test that most contiguous buffers pass.
+#[inline(always)]
+pub unsafe fn is_one_run(descriptor: Ref) -> bool {
+    // SAFETY: the caller's contract.
+    match unsafe { parts(descriptor) } {
+        (_, []) => true,
+        (head, [only]) => only.stride == 1 && head.attribute != BYTE_STRIDES,
+        _ => false,
+    }
+}
+
 /// A section with gaps: runs of bytes, repeated along each axis, the first fastest.
 pub struct Section {
     pub first: *mut u8,
@@ -273,7 +284,14 @@ struct Axis {
 
 impl Section {
     /// None if it is contiguous, as are scalars, empty sections and arrays of assumed size.
+    #[inline(always)]
     pub unsafe fn with_gaps(descriptor: Ref) -> Option<Self> {
+        // SAFETY: the caller's contract.
+        unsafe { if is_one_run(descriptor) { None } else { Self::find_gaps(descriptor) } }
+    }
+
+    #[inline(never)]
+    unsafe fn find_gaps(descriptor: Ref) -> Option<Self> {
         // SAFETY: the caller's contract.
         let (head, dimensions) = unsafe { parts(descriptor) };
         let element_bytes = head.element_bytes();

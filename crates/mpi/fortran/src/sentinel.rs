@@ -41,6 +41,7 @@ struct Block {
 }
 
 impl Block {
+    #[inline(always)]
     fn is_at(&self, address: Ref) -> bool {
         ptr::addr_eq(self.bound, address)
             || ptr::addr_eq(self.own, address)

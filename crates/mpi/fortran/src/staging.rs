@@ -149,7 +149,26 @@ impl Sections {
     }
 
     /// The address, count and datatype for C to use. The count of a receive is only a limit, and is cut to the section.
+    #[inline(always)]
     pub unsafe fn describe<C: Copy + Into<i64> + From<c_int>>(
+        &mut self,
+        descriptor: Ref,
+        is_written: bool,
+        is_receive: bool,
+        count: C,
+        datatype: Handle,
+    ) -> (Ref, C, Handle) {
+        // SAFETY: the caller's contract.
+        unsafe {
+            if section::is_one_run(descriptor) {
+                return (section::first(descriptor), count, datatype);
+            }
+            self.describe_section(descriptor, is_written, is_receive, count, datatype)
+        }
+    }
+
+    #[inline(never)]
+    unsafe fn describe_section<C: Copy + Into<i64> + From<c_int>>(
         &mut self,
         descriptor: Ref,
         is_written: bool,
@@ -179,7 +198,17 @@ impl Sections {
     }
 
     /// Ends the call.
+    #[inline(always)]
     pub unsafe fn finish(self) {
+        if self.copies.capacity() | self.datatypes.capacity() == 0 {
+            return std::mem::forget(self);
+        }
+        // SAFETY: the caller's contract.
+        unsafe { self.undo() }
+    }
+
+    #[inline(never)]
+    unsafe fn undo(self) {
         // SAFETY: the caller's contract. A request that was made with one of the datatypes no longer needs it.
         unsafe {
             for staged in self.copies {

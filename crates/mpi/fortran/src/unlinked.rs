@@ -22,6 +22,8 @@ const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
 pub const REMEDY: &str = "link it with mpifort or -lmpi_fortran";
 
 static EXAMINED: List<Examined> = List::new();
+/// The program's own variables, which are never unloaded, and so need no search.
+static PROGRAM: OnceLock<(Range<usize>, &Examined)> = OnceLock::new();
 
 pub struct Examined {
     base: usize,
@@ -40,6 +42,14 @@ pub fn examine(address: Ref) -> Option<&'static Examined> {
 /// The object that has this address.
 #[inline]
 fn examined(address: Ref) -> Option<&'static Examined> {
+    match PROGRAM.get() {
+        Some((span, program)) if span.contains(&address.addr()) => Some(program),
+        _ => look_up(address),
+    }
+}
+
+#[inline(never)]
+fn look_up(address: Ref) -> Option<&'static Examined> {
     let (base, name) = owner_of(address)?;
     let is_it = |it: &Examined| it.base == base && *it.name == *name;
     Some(EXAMINED.find(is_it).unwrap_or_else(|| add(address, base, name)))
@@ -49,8 +59,14 @@ fn examined(address: Ref) -> Option<&'static Examined> {
 fn add(address: Ref, base: usize, name: &CStr) -> &'static Examined {
     let object = Object::at(address);
     let doubtful = object.as_ref().and_then(Object::search).unwrap_or_default();
+    let variables = object.as_ref().and_then(|it| it.segments(libc::PT_LOAD).last());
+    let variables = variables.map(|(_, span)| span).filter(|_| name.is_empty());
     let calls_mpi = !doubtful.is_empty() && object.is_some_and(|it| it.dynamic_names().any(is_mpi_procedure));
-    EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi })
+    let examined = EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi });
+    if let Some(span) = variables {
+        PROGRAM.get_or_init(|| (span, examined));
+    }
+    examined
 }
 
 fn is_mpi_procedure(name: &CStr) -> bool {
