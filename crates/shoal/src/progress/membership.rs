@@ -34,17 +34,19 @@ impl EngineGuard<'_> {
     /// is silent.
     #[inline(always)]
     pub(crate) fn check_membership(&mut self, comm: CommId) -> Result<(), Error> {
-        if coarse_now() >= self.state.next_membership_check {
-            self.state.renew_membership(comm)
-        } else {
-            Ok(())
-        }
+        if self.has_checked_membership() { Ok(()) } else { self.state.renew_membership(comm) }
     }
 
-    /// The same for a collective, which a closed communicator refuses at once, whatever has become of this process.
+    /// Whether it has looked lately.
+    #[inline(always)]
+    pub(crate) fn has_checked_membership(&self) -> bool {
+        coarse_now() < self.state.next_membership_check
+    }
+
+    /// Like [`check_membership`](Self::check_membership), for a collective, which a closed communicator refuses at once, whatever has become of this process.
     #[inline(always)]
     pub(crate) fn check_membership_if_open(&mut self, comm: CommId) -> Result<(), Error> {
-        if coarse_now() >= self.state.next_membership_check && !self.is_closed(comm) {
+        if !self.has_checked_membership() && !self.is_closed(comm) {
             self.state.renew_membership(comm)
         } else {
             Ok(())

@@ -155,6 +155,9 @@ impl Application<'_> {
         let buffers: Vec<_> = epoch.accesses.iter().enumerate().map(start).collect();
         self.compute().await;
         let flush = async {
+            if self.caller.with(|engine| engine.is_window_settled(comm)) {
+                return Ok(());
+            }
             // As a commit does it.
             for request in self.caller.with(|engine| engine.flush_windows()) {
                 self.caller.run(|_| request).await?;

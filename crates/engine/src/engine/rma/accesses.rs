@@ -53,6 +53,18 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
+    /// Whether a window has nothing to flush and [no error](Self::check_window), as one in shared memory has as a rule.
+    #[inline(always)]
+    pub fn is_window_settled(&self, id: CommId) -> bool {
+        let comm = &self.comms[&id];
+        comm.window
+            .as_ref()
+            .is_some_and(|it| it.origin.unconfirmed.is_empty() && it.origin.outstanding.is_empty())
+            && self.excluded.is_none()
+            && comm.failed.is_empty()
+            && comm.error_state.comm_error.is_none()
+    }
+
     /// Starts a request that ends when `targets` have carried out all commands so far. `None` if they have.
     #[inline]
     pub fn flush_window(&mut self, id: CommId, targets: Range<Rank>) -> Option<Request> {

@@ -96,6 +96,7 @@ impl Window {
             neighbours,
             own: local,
             status: Arc::default(),
+            flushes: Default::default(),
             attachments: Arc::default(),
             locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
             lazy_locks: Mutex::default(),

@@ -21,8 +21,8 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{self, AtomicBool};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{self, AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::WindowStatus;
@@ -43,6 +43,9 @@ use super::{Action, Comm, Request, Result};
 use crate::Failure;
 use crate::progress::RealEngine;
 use crate::shm::limits::WINDOW_BYTES;
+
+/// One in so many flushes with nothing to wait for makes a pass, since its caller may be polling for another rank's access.
+const FLUSHES_A_PASS: u32 = 32;
 
 /// Where a window's memory comes from.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -104,6 +107,8 @@ pub struct Window {
     /// The largest command for any of them.
     near_command_bytes: usize,
     status: Arc<WindowStatus>,
+    /// Counts the flushes, under the engine's lock.
+    flushes: AtomicU32,
     /// Whether any rank needs commands to reach any part.
     is_served: bool,
     attachments: Arc<Mutex<Attachments>>,
@@ -194,13 +199,33 @@ impl Window {
     /// Completes this process's accesses to `targets`.
     #[inline]
     pub fn flush(&self, targets: Range<Rank>) -> Result<()> {
+        if self.is_settled() {
+            return Ok(());
+        }
         self.wait_for(|engine| engine.flush_window(self.comm.comm, targets))
     }
 
     /// Waits until this process's accesses to `targets` have done with their buffers.
     #[inline]
     pub fn flush_local(&self, targets: Range<Rank>) -> Result<()> {
+        if self.is_settled() {
+            return Ok(());
+        }
         self.wait_for(|engine| engine.await_buffers(self.comm.comm, targets, 0))
+    }
+
+    /// The short way to flush: whether every access so far is complete, and the window [intact](Self::check_intact).
+    #[inline(always)]
+    fn is_settled(&self) -> bool {
+        atomic::fence(SeqCst);
+        let engine = self.comm.runtime.lock_engine();
+        let count = self.flushes.load(Relaxed).wrapping_add(1);
+        self.flushes.store(count, Relaxed);
+        let is_settled = !count.is_multiple_of(FLUSHES_A_PASS)
+            && engine.has_checked_membership()
+            && engine.is_window_settled(self.comm.comm);
+        engine.end();
+        is_settled
     }
 
     /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
