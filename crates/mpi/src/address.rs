@@ -94,6 +94,25 @@ impl Address {
         Ok(unsafe { Region::from_raw(self.0, bytes) })
     }
 
+    /// [`input`](Self::input), if this is an ordinary address.
+    #[inline(always)]
+    pub fn plain_input(self, bytes: usize) -> Option<Region> {
+        // SAFETY: as in `input`.
+        self.is_ordinary().then(|| unsafe { Region::from_raw_read_only(self.0, bytes) })
+    }
+
+    /// The same for [`output`](Self::output).
+    #[inline(always)]
+    pub fn plain_output(self, bytes: usize) -> Option<Region> {
+        // SAFETY: as in `input`.
+        self.is_ordinary().then(|| unsafe { Region::from_raw(self.0, bytes) })
+    }
+
+    #[inline(always)]
+    fn is_ordinary(self) -> bool {
+        !self.0.is_null() && !self.is_in_place() && !is_in_section(self.0.addr())
+    }
+
     /// The packed data of `count` elements here. Their size must be known to fit.
     #[inline(never)]
     pub fn elements(self, count: usize, typemap: &Typemap, access: Access) -> Result<Region> {

@@ -113,9 +113,16 @@ impl<H: Handle, T> Table<H, T> {
     /// The handle must not be removed or changed while the reference is in use.
     #[inline]
     pub unsafe fn get(&self, handle: H) -> Result<&T> {
+        // SAFETY: the caller's promise.
+        unsafe { self.find(handle) }.ok_or_else(|| self.invalid(handle))
+    }
+
+    /// # Safety
+    /// As for [`get`](Self::get).
+    #[inline(always)]
+    pub unsafe fn find(&self, handle: H) -> Option<&T> {
         // SAFETY: a live slot is written only by `remove` and `change`, which the caller rules out.
-        let object = self.slot(handle).and_then(|slot| unsafe { &*slot.object.get() }.as_ref());
-        object.ok_or_else(|| self.invalid(handle))
+        unsafe { &*self.slot(handle)?.object.get() }.as_ref()
     }
 
     /// Shows an object that another thread may be changing or removing. `look` must not use the table.
@@ -183,7 +190,7 @@ impl<H: Handle, T> Table<H, T> {
         let handle = u32::try_from(handle.bits()).ok()?;
         let index = handle & INDEX_MASK;
         let chunk = self.chunks[index.checked_ilog2()? as usize].get()?;
-        let slot = &chunk[index as usize - chunk.len()];
+        let slot = chunk.get(index as usize ^ chunk.len())?;
         // Acquire: pairs with the release in `insert`.
         (slot.handle.load(Ordering::Acquire) == handle).then_some(slot)
     }
@@ -203,7 +210,7 @@ impl<H: Handle, T> Vacancy<'_, H, T> {
         let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
         let chunk = self.table.chunks[index.ilog2() as usize]
             .get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
-        let slot = &chunk[index as usize - chunk.len()];
+        let slot = &chunk[index as usize ^ chunk.len()];
         // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
         unsafe { slot.object.get().write(Some(object)) };
         // Release: pairs with the acquire in `slot`.

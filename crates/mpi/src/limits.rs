@@ -19,10 +19,6 @@ pub const ERROR_CLASS_BITS: u32 = 7;
 /// and leaves one code for `MPIX_ERR_NO_QUORUM`.
 pub const ERROR_TEXTS: usize = 126;
 
-/// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer. Beyond
-/// this `MPI_Waitany` does not search from the top.
-pub const WATCHED_REQUESTS: usize = 64;
-
 /// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.
 pub const LOWEST_ADDRESS: isize = 4096;
 

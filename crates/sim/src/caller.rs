@@ -284,6 +284,12 @@ impl Caller {
         loop {
             let next = |engine: &mut Engine<Port>| {
                 engine.block_on(request);
+                // The short way of `MPI_Waitall`, which leaves any other ending to the long one.
+                if engine.has_plainly_succeeded(request) == Some(true) {
+                    return Some(Break(Ok(engine
+                        .take_success(request)
+                        .map_or(Outcome::Done, Outcome::Received))));
+                }
                 engine.take(request).map(Break).or_else(|| engine.next_upcall(|| true).map(Continue))
             };
             match self.wait(next).await {

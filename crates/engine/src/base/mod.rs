@@ -6,6 +6,7 @@ mod group;
 pub mod limits;
 mod losses;
 mod request;
+mod slab_map;
 
 pub use self::config::JobConfig;
 pub(crate) use self::error::{Complaint, Finding};
@@ -14,3 +15,4 @@ pub use self::group::Group;
 pub(crate) use self::losses::Unattended;
 pub(crate) use self::request::{ALL_TASKS, Requests};
 pub use self::request::{Outcome, Request};
+pub(crate) use self::slab_map::SlabMap;

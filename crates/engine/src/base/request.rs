@@ -271,6 +271,21 @@ impl Requests {
         slot.result.take()
     }
 
+    #[inline(always)]
+    pub fn has_plainly_succeeded(&self, request: Request) -> Option<bool> {
+        let Some(slot) = self.slot(request) else { return Some(false) };
+        slot.result.as_ref().map(|result| matches!(result, Ok(Outcome::Done | Outcome::Received(_))))
+    }
+
+    #[inline(always)]
+    pub fn take_success(&mut self, request: Request) -> Option<Envelope> {
+        // Such a result has nothing to drop.
+        match *std::mem::ManuallyDrop::new(self.take(request)) {
+            Some(Ok(Outcome::Received(envelope))) => Some(envelope),
+            _ => None,
+        }
+    }
+
     pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()
     }

@@ -6,15 +6,15 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
 use shoal_plan::Lane;
 use shoal_wire::{CommId, Fabric};
 
 use super::Comm;
+use crate::base::SlabMap;
 use crate::base::limits::{ACTIVE_COMMS, FRUITLESS_PASSES};
 use crate::worker::Worker;
 
-type Comms<F> = FxHashMap<CommId, Box<Comm<F>>>;
+type Comms<F> = SlabMap<CommId, Box<Comm<F>>>;
 
 #[derive(Default)]
 pub(crate) struct ActiveComms {

@@ -95,6 +95,24 @@ impl<F: Fabric> Comm<F> {
         (request, self.outgoing.send(worker, &mut self.peer_table, request, address, data, guard))
     }
 
+    /// Whether all there is to [`receive`](Self::receive) is to post: nothing has failed, come early or been held back.
+    #[inline(always)]
+    pub fn may_just_post(&self) -> bool {
+        self.error_state.comm_error.is_none() && self.incoming.is_undisturbed()
+    }
+
+    #[inline(always)]
+    pub fn just_post(
+        &mut self,
+        worker: &mut Worker<F>,
+        pattern: Pattern,
+        buffer: Buffer<F::Region>,
+    ) -> Request {
+        let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
+        self.incoming.just_post(request, pattern, buffer);
+        request
+    }
+
     #[inline(always)]
     pub fn receive(
         &mut self,

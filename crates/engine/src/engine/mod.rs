@@ -48,7 +48,7 @@ pub use self::standing::Standing;
 use self::task::Task;
 pub use self::task::{Channel, Form, IntercommColl, Role, Subtask};
 pub use self::unmatched::{NearMiss, Unmatched};
-use crate::base::{Error, Group, JobConfig, Outcome, Request, Unattended};
+use crate::base::{Error, Group, JobConfig, Outcome, Request, SlabMap, Unattended};
 use crate::coll::Invocation;
 use crate::comm::{ActiveComms, Comm, PendingCreate};
 use crate::p2p::{Claim, Pattern, SendMode};
@@ -66,7 +66,7 @@ pub struct DeferredGuards {
 /// A [`CommId`] passed to it must be one that it has issued and that has not been freed.
 pub struct Engine<F: Fabric> {
     worker: Worker<F>,
-    comms: FxHashMap<CommId, Box<Comm<F>>>,
+    comms: SlabMap<CommId, Box<Comm<F>>>,
     active_comms: ActiveComms,
     retired: VecDeque<CommId>,
     world: Option<CommId>,
@@ -133,7 +133,7 @@ impl<F: Fabric> Engine<F> {
         });
         let mut engine = Self {
             worker: Worker::new(fabric, config, everybody.clone()),
-            comms: FxHashMap::default(),
+            comms: SlabMap::default(),
             active_comms: ActiveComms::default(),
             retired: VecDeque::new(),
             world: None,
@@ -379,11 +379,22 @@ impl<F: Fabric> Engine<F> {
         tag: Option<Tag>,
         buffer: Buffer<F::Region>,
     ) -> Request {
-        self.with_comm(
-            comm,
-            #[inline(always)]
-            |comm, worker| comm.receive(worker, Pattern { source, tag }, buffer),
-        )
+        let (found, pattern) =
+            (self.comms.get_mut(&comm).expect("the group exists"), Pattern { source, tag });
+        if found.may_just_post() {
+            return found.just_post(&mut self.worker, pattern, buffer);
+        }
+        self.match_or_post(comm, (source, tag), buffer)
+    }
+
+    #[inline(never)]
+    fn match_or_post(
+        &mut self,
+        comm: CommId,
+        (source, tag): (Option<Rank>, Option<Tag>),
+        buffer: Buffer<F::Region>,
+    ) -> Request {
+        self.with_comm(comm, |comm, worker| comm.receive(worker, Pattern { source, tag }, buffer))
     }
 
     /// The message that a receive would get now, if any.
@@ -572,6 +583,18 @@ impl<F: Fabric> Engine<F> {
             self.bring_output_back(request);
         }
         self.worker.requests.peek(request).cloned()
+    }
+
+    /// Whether a request has ended as [`Outcome::Done`] or [`Outcome::Received`]. `None` while it is pending.
+    #[inline(always)]
+    pub fn has_plainly_succeeded(&self, request: Request) -> Option<bool> {
+        self.worker.requests.has_plainly_succeeded(request).map(|has| has && self.moved_outputs.is_empty())
+    }
+
+    /// Takes the result of a request that [has](Self::has_plainly_succeeded). Returns the envelope, if it was a receive.
+    #[inline(always)]
+    pub fn take_success(&mut self, request: Request) -> Option<Envelope> {
+        self.worker.requests.take_success(request)
     }
 
     /// Whether a request has ended. The engine then no longer touches its buffers.

@@ -152,11 +152,16 @@ impl Communicator {
     /// The member that a message for or from `rank` means. On an intercommunicator it is of the remote group.
     #[inline]
     pub fn peer(&self, rank: c_int, class: c_int) -> Result<Rank> {
-        let Range { start, end } = self.peers();
-        match Rank::try_from(rank) {
-            Ok(rank) if rank < end - start => Ok(start + rank),
-            _ => fail!(class, "there is no rank {rank} in a communicator of {}", end - start),
+        match self.find_peer(rank) {
+            Some(peer) => Ok(peer),
+            None => fail!(class, "there is no rank {rank} in a communicator of {}", self.peers().len()),
         }
+    }
+
+    #[inline(always)]
+    pub fn find_peer(&self, rank: c_int) -> Option<Rank> {
+        let Range { start, end } = self.peers();
+        Some(start.wrapping_add(Rank::try_from(rank).ok()?)).filter(|&peer| peer < end)
     }
 
     /// A communicator made from this one, with only what every child inherits.

@@ -3,10 +3,12 @@
 pub(crate) mod buffered;
 pub(crate) mod matched;
 pub(crate) mod partitioned;
+mod short;
 pub(crate) mod status;
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::Arc;
 
 use shoal::Rank;
 use shoal::raw::{Action, Receiving, SendMode, Sending, Tag};
@@ -19,28 +21,42 @@ use crate::error::{Result, fail};
 use crate::request::{Continuation, Mode};
 
 #[inline(always)]
-pub fn send(
+pub fn send<M: Mode>(
     buffer: Address,
     count: Count,
     datatype: Datatype,
     to: c_int,
     tag: c_int,
     comm: Comm,
+    mode: M,
+) -> Result {
+    let (comm, buffer) = (comm::get(comm)?, (buffer, count, datatype));
+    if !M::IS_IMMEDIATE {
+        return check_and_send(comm, buffer, to, tag, mode);
+    }
+    match short::sending(comm, buffer, to, tag) {
+        Some(send) => mode.perform(comm, send, Continuation::Nothing),
+        None => out_of_line(move || check_and_send(comm, buffer, to, tag, mode)),
+    }
+}
+
+#[inline(always)]
+fn check_and_send(
+    comm: &Arc<Communicator>,
+    buffer: Buffer,
+    to: c_int,
+    tag: c_int,
     mode: impl Mode,
 ) -> Result {
-    let comm = comm::get(comm)?;
     if to == PROC_NULL {
-        return mode.perform(
-            comm,
-            nothing((buffer, count, datatype), checked_tag(tag))?,
-            Continuation::Nothing,
-        );
+        return mode.perform(comm, nothing(buffer, checked_tag(tag))?, Continuation::Nothing);
     }
-    mode.perform(
-        comm,
-        to_rank(comm, (buffer, count, datatype), to, tag, SendMode::Standard)?,
-        Continuation::Nothing,
-    )
+    mode.perform(comm, to_rank(comm, buffer, to, tag, SendMode::Standard)?, Continuation::Nothing)
+}
+
+#[inline(never)]
+pub fn out_of_line(work: impl FnOnce() -> Result) -> Result {
+    work()
 }
 
 #[inline]
@@ -59,24 +75,37 @@ pub fn ssend(
 }
 
 #[inline(always)]
-pub fn recv(
+pub fn recv<M: Mode>(
     buffer: Address,
     count: Count,
     datatype: Datatype,
     from: c_int,
     tag: c_int,
     comm: Comm,
+    mode: M,
+) -> Result {
+    let (comm, buffer) = (comm::get(comm)?, (buffer, count, datatype));
+    if !M::IS_IMMEDIATE {
+        return check_and_receive(comm, buffer, from, tag, mode);
+    }
+    match short::receiving(comm, buffer, from, tag) {
+        Some(receive) => mode.perform(comm, receive, Continuation::Receive),
+        None => out_of_line(move || check_and_receive(comm, buffer, from, tag, mode)),
+    }
+}
+
+#[inline(always)]
+fn check_and_receive(
+    comm: &Arc<Communicator>,
+    buffer: Buffer,
+    from: c_int,
+    tag: c_int,
     mode: impl Mode,
 ) -> Result {
-    let comm = comm::get(comm)?;
     if from == PROC_NULL {
-        return mode.perform(
-            comm,
-            nothing((buffer, count, datatype), wanted_tag(tag))?,
-            Continuation::Receive,
-        );
+        return mode.perform(comm, nothing(buffer, wanted_tag(tag))?, Continuation::Receive);
     }
-    mode.perform(comm, from_rank(comm, (buffer, count, datatype), from, tag)?, Continuation::Receive)
+    mode.perform(comm, from_rank(comm, buffer, from, tag)?, Continuation::Receive)
 }
 
 pub fn sendrecv(

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use std::{iter, slice};
 
 use arrayvec::ArrayVec;
-use shoal::raw::{self, Outcome};
+use shoal::raw::{self, Outcome, WATCHED_REQUESTS};
 
 use crate::abi::*;
 use crate::env::init;
 use crate::error::errhandler;
 use crate::error::{Error, Result};
-use crate::limits::{WAIT_AFTER_FAILURE, WAIT_AFTER_SLOW_FAILURE, WATCHED_REQUESTS};
+use crate::limits::{WAIT_AFTER_FAILURE, WAIT_AFTER_SLOW_FAILURE};
 use crate::p2p::status::StatusOut;
 use crate::request;
 
@@ -91,10 +91,17 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
     request::finish(&requests[found], &result, status)
 }
 
+pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
+    let job = init::get()?;
+    request::successes::waitall(job, requests, statuses)
+        .unwrap_or_else(|| wait_through_failures(job, requests, statuses))
+}
+
 /// Unless a failure is fatal this goes on for a moment after it, so that most often every buffer is the caller's again on
 /// return. It cannot wait for good, since a live rank may be waiting for this one to act on the failure.
-pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
-    let (job, mut batch) = (init::get()?, Batch::new(statuses));
+#[inline(never)]
+fn wait_through_failures(job: &raw::Job, requests: Requests, statuses: Statuses) -> Result {
+    let mut batch = Batch::new(statuses);
     let (mut watched, mut next) = (Watched::new(), 0);
     watch(requests, &mut next, &mut watched)?;
     any_active(&requests[next..])?;
@@ -341,19 +348,19 @@ fn set_empty(status: StatusOut) {
 }
 
 /// The results of a call that finishes several requests.
-struct Batch<'a> {
+pub(super) struct Batch<'a> {
     /// Empty if they are ignored.
     statuses: Statuses<'a>,
     first_error: Option<Error>,
 }
 
 impl<'a> Batch<'a> {
-    fn new(statuses: Statuses<'a>) -> Self {
+    pub fn new(statuses: Statuses<'a>) -> Self {
         Self { statuses, first_error: None }
     }
 
     #[inline(always)]
-    fn record(&mut self, status_index: usize, report: impl FnOnce(StatusOut) -> Result) {
+    pub fn record(&mut self, status_index: usize, report: impl FnOnce(StatusOut) -> Result) {
         let status = self.statuses.get(status_index);
         let error = report(status).err();
         if let Some(status) = status {
@@ -369,7 +376,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Without statuses to look in, the error itself is returned, or its culprit would be lost.
-    fn result(self) -> Result {
+    pub fn result(self) -> Result {
         match self.first_error {
             None => Ok(()),
             Some(error) if self.statuses.is_empty() => Err(error),

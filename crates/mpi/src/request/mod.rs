@@ -3,6 +3,7 @@
 pub(crate) mod completion;
 pub(crate) mod generalized;
 pub(crate) mod persistent;
+mod successes;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -30,6 +31,9 @@ use crate::resilient::watch;
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
 /// The `_init` forms pass [modes of their own](crate::request::persistent).
 pub trait Mode: Sized {
+    /// Whether the call returns with a request that has started.
+    const IS_IMMEDIATE: bool = false;
+
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result;
 
     /// For an action that must be made anew at every start.
@@ -69,33 +73,46 @@ impl Mode for StatusOut<'_> {
 }
 
 impl Mode for &Cell<Request> {
+    const IS_IMMEDIATE: bool = true;
+
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
-        if let Some(send) = action.as_short_send()
-            && comm.try_send(send)
-        {
+        let Some(send) = action.as_short_send() else {
+            return start_with_handle(self, comm, action, continuation);
+        };
+        if comm.try_send(send) {
             self.set(DONE);
             return Ok(());
         }
-        // Started only once it has a handle: an error must not leave the engine with the buffers.
-        let vacancy = REQUESTS.reserve()?;
-        let raw = watch::start(comm, action);
-        if let Continuation::Create(child) = continuation {
-            comm::begin_creating(child, raw);
-        }
-        if raw == raw::Request::DONE && matches!(continuation, Continuation::Nothing) {
-            vacancy.give_back();
-            self.set(DONE);
-        } else {
-            self.set(vacancy.fill(Pending {
-                raw: Some(raw),
-                comm: comm::hold(comm),
-                continuation,
-                kind: Kind::Once,
-            }));
-        }
-        Ok(())
+        crate::p2p::out_of_line(move || start_with_handle(self, comm, action, continuation))
     }
+}
+
+#[inline(always)]
+fn start_with_handle(
+    request: &Cell<Request>,
+    comm: &Arc<Communicator>,
+    action: impl Act,
+    continuation: Continuation,
+) -> Result {
+    // Started only once it has a handle: an error must not leave the engine with the buffers.
+    let vacancy = REQUESTS.reserve()?;
+    let raw = watch::start(comm, action);
+    if let Continuation::Create(child) = continuation {
+        comm::begin_creating(child, raw);
+    }
+    if raw == raw::Request::DONE && matches!(continuation, Continuation::Nothing) {
+        vacancy.give_back();
+        request.set(DONE);
+    } else {
+        request.set(vacancy.fill(Pending {
+            raw: Some(raw),
+            comm: comm::hold(comm),
+            continuation,
+            kind: Kind::Once,
+        }));
+    }
+    Ok(())
 }
 
 /// What is left to do when an action has ended.
@@ -264,15 +281,30 @@ pub fn get(request: Request) -> Result<Option<raw::Request>> {
 /// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
 #[inline(always)]
 pub fn finish(request: &Cell<Request>, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
-    let Some(pending) = REQUESTS.remove_if(request.get(), |pending| matches!(pending.kind, Kind::Once))
-    else {
+    let Some((comm, continuation)) = remove_once(request) else {
         return finish_special(request, result, status);
     };
+    continuation.report(&comm, result, status).map_err(|error| error.on(Arc::clone(&comm)))
+}
+
+/// [Finishes](finish) a receive that has succeeded.
+#[inline(always)]
+fn finish_received(request: &Cell<Request>, envelope: Envelope, status: StatusOut) -> Result {
+    let Some((comm, _)) = remove_once(request) else {
+        return finish_special(request, &Ok(Outcome::Received(envelope)), status);
+    };
+    Continuation::Receive.follow(&comm, &Outcome::Received(envelope), status)
+}
+
+/// Takes a request out of the table, unless it is of a special kind.
+#[inline(always)]
+fn remove_once(request: &Cell<Request>) -> Option<(Cow<'static, Arc<Communicator>>, Continuation)> {
+    let pending = REQUESTS.remove_if(request.get(), |pending| matches!(pending.kind, Kind::Once))?;
     request.set(REQUEST_NULL);
     // Taken apart, so that it stays in registers. Its kind holds nothing to drop.
     let Pending { comm, continuation, kind, .. } = pending;
     std::mem::forget(kind);
-    continuation.report(&comm, result, status).map_err(|error| error.on(Arc::clone(&comm)))
+    Some((comm, continuation))
 }
 
 /// Requests that are [`DONE`], persistent or generalized, and bad handles.

@@ -289,6 +289,12 @@ impl Request {
     /// A request that was done as soon as it started, with no more to say. Its result need not be taken.
     pub const DONE: Self = Self(None);
 
+    /// What the engine knows it by, unless it is [`DONE`](Self::DONE).
+    #[inline(always)]
+    pub fn started(self) -> Option<shoal_engine::Request> {
+        self.0
+    }
+
     #[inline(always)]
     pub(super) fn take(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
         match self.0 {

@@ -106,9 +106,9 @@ impl Comm {
     /// Makes a standard send if its message can leave at once, and returns whether it did.
     #[inline(always)]
     pub fn try_send(&self, send: &super::Sending) -> bool {
+        let data = &super::action::whole(send.data.clone());
         let mut locked = self.runtime.lock_engine();
-        let has_left =
-            locked.try_send(self.comm, send.to, send.tag, &super::action::whole(send.data.clone()));
+        let has_left = locked.try_send(self.comm, send.to, send.tag, data);
         if has_left {
             locked.note(self.comm, send.call_kind(&locked, self.comm));
         }

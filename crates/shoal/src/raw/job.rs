@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_engine::{Outcome, Samples};
+use arrayvec::ArrayVec;
+use shoal_engine::{Outcome, Request as Started, Samples};
 use shoal_os::RaceFreedom;
 use shoal_plan::{Layout, Machine};
-use shoal_wire::{CommId, Memory, Process};
+use shoal_wire::{CommId, Envelope, Memory, Process};
 
 use super::action::wait_for;
 use super::{Comm, Missed, Request, Result};
@@ -18,7 +19,11 @@ use crate::init::input::{self, Input};
 use crate::init::settings::Settings;
 use crate::progress::standby::stand_by;
 use crate::progress::{RealEngine, Runtime, ending};
+use crate::shm::bitmap::ones;
 use crate::{Error, Failure, FailureKind, init, link};
+
+/// How many requests a wait for all of a list looks at in every pass, so that a pass over a million is no dearer.
+pub const WATCHED_REQUESTS: usize = u64::BITS as usize;
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
@@ -266,6 +271,40 @@ impl Job {
                 look(engine).or((Instant::now() >= limit).then_some(false))
             }),
         }
+    }
+
+    /// Waits until all of the requests have succeeded, takes their results, and gives the envelopes of those that are receives.
+    /// If one ends in any other way, it returns false and takes nothing.
+    #[inline]
+    pub fn wait_for_successes(
+        &self,
+        requests: &ArrayVec<Started, WATCHED_REQUESTS>,
+        envelopes: &mut ArrayVec<Option<Envelope>, WATCHED_REQUESTS>,
+    ) -> bool {
+        let (mut pending, mut endings) = (u64::MAX.unbounded_shr(u64::BITS - requests.len() as u32), None);
+        let call_kind = wait_for(requests.iter().map(|&request| Request(Some(request))));
+        self.runtime.collecting(requests.iter().copied()).lock_engine().wait(
+            CommId::JOB,
+            call_kind,
+            #[inline(always)]
+            |engine| {
+                engine.insist_on_all(ones(0, pending).map(|index| requests[index]));
+                if endings.replace(engine.endings()) == endings {
+                    return None;
+                }
+                for index in ones(0, pending) {
+                    match engine.has_plainly_succeeded(requests[index]) {
+                        Some(true) => pending &= !(1 << index),
+                        Some(false) => return Some(false),
+                        None => {}
+                    }
+                }
+                (pending == 0).then(|| {
+                    requests.iter().for_each(|&request| envelopes.push(engine.take_success(request)));
+                    true
+                })
+            },
+        )
     }
 
     /// Makes some progress, and takes the result of the first request that is complete.

@@ -53,7 +53,7 @@ pub use shoal_wire::{Process, Purpose, Signature, Tag};
 pub use self::action::{Act, Action, Request, Trade, Transfer};
 pub use self::buffered::SendBuffer;
 pub use self::comm::Comm;
-pub use self::job::Job;
+pub use self::job::{Job, WATCHED_REQUESTS};
 pub use self::message::{Receiving, Sending};
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};

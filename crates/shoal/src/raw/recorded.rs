@@ -32,7 +32,7 @@ impl EngineGuard<'_> {
         let first_request = self.requests_made();
         self.fabric().recorder().note(call_kind, comm, first_request);
         if let Some(profiler) = self.runtime.profiler.get() {
-            profiler.note(self, comm, call_kind);
+            profiler.note(self, comm, call_kind.rebuilt());
         }
     }
 
@@ -43,7 +43,11 @@ impl EngineGuard<'_> {
         let first_request = self.requests_made();
         Visit {
             ticket: self.fabric().recorder().enter(call_kind, comm, first_request),
-            entry: self.runtime.profiler.get().map(|profiler| profiler.enter(self, comm, call_kind)),
+            entry: self
+                .runtime
+                .profiler
+                .get()
+                .map(|profiler| profiler.enter(self, comm, call_kind.rebuilt())),
         }
     }
 

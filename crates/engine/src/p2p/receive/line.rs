@@ -39,7 +39,13 @@ impl<M> Line<M> {
     /// Adds a receive, after which the others may have new places.
     #[inline(always)]
     pub fn push(&mut self, posted: Posted<M>) {
-        if self.places.len() > 2 * self.len + SKIPPED_RECEIVES {
+        if self.len == 0 {
+            // Holes have nothing to drop.
+            while let Some(hole) = self.places.pop() {
+                std::mem::forget(hole);
+            }
+            self.first = 0;
+        } else if self.places.len() / 2 > self.len + SKIPPED_RECEIVES / 2 {
             self.retain(|_| true);
         }
         self.places.push((posted.request.serial, Some(posted)));

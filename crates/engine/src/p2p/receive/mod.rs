@@ -188,8 +188,19 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
         buffer: Buffer<M>,
     ) {
-        self.posted.push(Posted { request, pattern, buffer });
+        self.just_post(request, pattern, buffer);
         self.ask_holders(worker, peer_table, pattern);
+    }
+
+    /// Whether a new receive would find no message, and have nobody to ask.
+    #[inline(always)]
+    pub fn is_undisturbed(&self) -> bool {
+        self.unexpected.is_empty() && self.stuck.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn just_post(&mut self, request: Request, pattern: Pattern, buffer: Buffer<M>) {
+        self.posted.push(Posted { request, pattern, buffer });
     }
 
     pub fn probe<F: Fabric<Region = M>>(

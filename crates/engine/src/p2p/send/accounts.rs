@@ -50,7 +50,7 @@ impl<M: Clone> Outgoing<M> {
             let Account { next_number, credit_bytes, allowance_bytes } = account;
             outbox = Outbox { next_number, credit_bytes, allowance_bytes, ..outbox };
         }
-        self.outboxes.entry(to).or_insert(outbox)
+        self.outboxes.insert(to, outbox)
     }
 
     fn pack_idle_outboxes(&mut self, own_rank: Rank) {

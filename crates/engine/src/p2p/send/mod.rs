@@ -5,7 +5,7 @@ mod accounts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
     At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Tag, matched_part,
@@ -19,7 +19,7 @@ use crate::base::limits::{
     HEAD_BYTES, NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
     SPARING_ALLOWANCE_BYTES,
 };
-use crate::base::{Outcome, Request, Requests};
+use crate::base::{Outcome, Request, Requests, SlabMap};
 use crate::worker::{Lifetime, Payload, PeerTable, Worker};
 
 struct Message<M> {
@@ -488,7 +488,7 @@ impl<M: Clone> Outbox<M> {
 
 /// The sending side of one communicator: an [`Outbox`] for each receiver.
 pub(crate) struct Outgoing<M> {
-    outboxes: FxHashMap<Rank, Outbox<M>>,
+    outboxes: SlabMap<Rank, Outbox<M>>,
     /// What is left of idle ones, once there have been many. This rank's own always stays.
     accounts: Option<Box<accounts::Accounts>>,
     /// The receivers that have sent a CTS and are still due fragments.
@@ -497,7 +497,7 @@ pub(crate) struct Outgoing<M> {
 
 impl<M: Clone> Outgoing<M> {
     pub fn new() -> Self {
-        Self { outboxes: FxHashMap::default(), accounts: None, streaming: Vec::new() }
+        Self { outboxes: SlabMap::default(), accounts: None, streaming: Vec::new() }
     }
 
     /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it

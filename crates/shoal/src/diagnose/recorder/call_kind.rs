@@ -50,6 +50,12 @@ const ANY: u64 = u64::MAX;
 const KIND_BITS: u32 = 8;
 
 impl CallKind {
+    /// A copy that is made from the parts, so that the original need not be in memory for the sake of a branch that is seldom taken.
+    #[inline(always)]
+    pub(crate) fn rebuilt(self) -> Self {
+        Self::from_words(self.to_words()).unwrap_or(Self::Nothing)
+    }
+
     #[inline(always)]
     pub(super) fn to_words(self) -> [u64; 3] {
         let pattern = |kind, from: Option<Rank>, tag: Option<Tag>| {
