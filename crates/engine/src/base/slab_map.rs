@@ -154,7 +154,7 @@ mod tests {
         for step in 0..20_000 {
             let key = (step * step / 7 + step) % 50 + ((step % 3) << 16);
             match step % 7 {
-                0..3 => drop((map.insert(key, step), plain.insert(key, step))),
+                0..3 => _ = plain.insert(key, *map.insert(key, step)),
                 3 | 4 => assert_eq!(map.remove(&key), plain.remove(&key)),
                 5 => assert_eq!(map.get_mut(&key), plain.get_mut(&key)),
                 _ => assert_eq!(

@@ -198,7 +198,7 @@ impl Pool {
     #[inline(always)]
     fn keep(&mut self, other: Local, buffer: Buffer) {
         let buffers = &mut self.shelves[other].buffers;
-        let is_full = buffers.is_full() || buffers.len() * buffer.bytes() >= POOLED_BYTES_A_RING;
+        let is_full = buffers.is_full() || buffers.len() * buffer.bytes() >= 2 * POOLED_BYTES_A_RING;
         if is_full {
             self.give_back_oldest(other);
         }
