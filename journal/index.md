@@ -8,6 +8,8 @@
 - [steady-choice](steady-choice.md): start-up keeps usual values for the cores, so every start chooses the same plan.
 - [two-hops](two-hops.md): a fast card takes 32 messages of a round side by side, so 1,024 nodes need two rounds.
 - [noisy-machines](noisy-machines.md): a rank with its own core stays awake, and start-up times a train of messages.
+- [one-interpreter](one-interpreter.md): the short path runs the executor's own code, compiled without what it does not need.
+- [no-interruptions](no-interruptions.md): the library's threads take their turns in a stepping rank's waits.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
@@ -108,7 +110,10 @@
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
+- [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
+- [batches](batches.md): the short frames for one peer leave together.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

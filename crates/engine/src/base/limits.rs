@@ -49,6 +49,10 @@ pub(crate) fn vector_plans(members: usize) -> usize {
 pub const EAGER_BYTES: usize = 64 << 10;
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
+/// The most passes that the start of a longer one makes. Each sends a fragment, so a huge message is still left to overlap.
+pub(crate) const STARTING_PASSES: usize = 32;
+/// How many of the latest receives are searched for one that expects a given sender.
+pub(crate) const SEARCHED_RECEIVES: usize = table(64, 2);
 /// An allowance is raised to save frames of credit only if this much of the reserve is left for others.
 pub(crate) const KEPT_RESERVE_BYTES: usize = UNEXPECTED_BYTES / 4;
 /// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
@@ -62,9 +66,12 @@ pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
 pub const UNEXPECTED_BYTES: usize = table(4 << 20, 2 << 10);
 /// The least and the most credit that a sender starts with.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
-/// What a busy sender's allowance is raised to while the reserve lasts: two of the longest eager messages.
+/// The most that a busy sender's allowance is raised to, while the reserve lasts: two of the longest eager messages. As
+/// much is lent for messages that are wanted out of order.
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
     table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
+/// The least that one is raised to. The reserve holds so much for 256 neighbours.
+pub(crate) const LEAST_RAISED_BYTES: usize = table(16 << 10, 2 * ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps [`SPARED_BYTES`] of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;

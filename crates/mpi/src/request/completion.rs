@@ -109,6 +109,9 @@ fn wait_through_failures(job: &raw::Job, requests: Requests, statuses: Statuses)
     for request in requests.iter().filter(|request| request.get() == request::DONE) {
         request.set(REQUEST_NULL);
     }
+    if watched.is_empty() {
+        job.complete_short_sends();
+    }
     let (mut samples, mut limit) = (raw::Samples::default(), None);
     loop {
         // A handle that is listed twice is bad by its second turn.

@@ -39,8 +39,13 @@ impl EngineGuard<'_> {
 
     /// Whether it has looked lately.
     #[inline(always)]
-    pub(crate) fn has_checked_membership(&self) -> bool {
+    fn has_checked_membership(&self) -> bool {
         coarse_now() < self.state.next_membership_check
+    }
+
+    /// When it must next look, by [`coarse_now_ns`].
+    pub(crate) fn member_until_ns(&self) -> u64 {
+        nanoseconds(self.state.next_membership_check)
     }
 
     /// Like [`check_membership`](Self::check_membership), for a collective, which a closed communicator refuses at once, whatever has become of this process.
@@ -193,6 +198,17 @@ impl Runtime {
             }
         }
     }
+}
+
+/// [`coarse_now`] in one word.
+#[inline(always)]
+pub(crate) fn coarse_now_ns() -> u64 {
+    nanoseconds(coarse_now())
+}
+
+#[inline(always)]
+fn nanoseconds(time: Timespec) -> u64 {
+    u64::from(time.tv_sec as u32) * 1_000_000_000 + u64::from(time.tv_nsec as u32)
 }
 
 /// The time of the kernel's last timer interrupt, which is a word in memory.

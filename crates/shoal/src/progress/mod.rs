@@ -46,6 +46,7 @@ use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
+pub(crate) use self::membership::coarse_now_ns;
 use self::state::State;
 pub use self::state::report;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
@@ -144,7 +145,7 @@ impl Runtime {
             job_id,
             sealing_key,
         };
-        runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
+        runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up, crowding == 1)?;
         Ok(runtime)
     }
 
@@ -166,6 +167,8 @@ impl Runtime {
             quota_cores: shoal_os::room::quota_cores(),
         });
         if machine.crowding == 1 {
+            // A setting may say so where the count of cores did not.
+            self.lock.favour_this_thread();
             state
                 .backoff
                 .set_home(Home { local: residents().filter(|&process| process < me).count(), locals });
@@ -188,6 +191,7 @@ impl Runtime {
     pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
         state.end_standstill();
+        state.engine.fabric().send_held();
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
         let should_yield = state.pass(None);

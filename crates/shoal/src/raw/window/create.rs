@@ -97,6 +97,7 @@ impl Window {
             own: local,
             status: Arc::default(),
             flushes: Default::default(),
+            settled_until_ns: Default::default(),
             attachments: Arc::default(),
             locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
             lazy_locks: Mutex::default(),

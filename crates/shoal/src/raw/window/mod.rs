@@ -21,8 +21,8 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{self, AtomicBool, AtomicU32};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{self, AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::WindowStatus;
@@ -41,7 +41,7 @@ pub use self::transfers::Place;
 use super::action::wait_for;
 use super::{Action, Comm, Request, Result};
 use crate::Failure;
-use crate::progress::RealEngine;
+use crate::progress::{RealEngine, coarse_now_ns};
 use crate::shm::limits::WINDOW_BYTES;
 
 /// One in so many flushes with nothing to wait for makes a pass, since its caller may be polling for another rank's access.
@@ -107,8 +107,11 @@ pub struct Window {
     /// The largest command for any of them.
     near_command_bytes: usize,
     status: Arc<WindowStatus>,
-    /// Counts the flushes, under the engine's lock.
+    /// Counts the flushes. Threads may lose counts.
     flushes: AtomicU32,
+    /// While nothing is left to flush: until when this process is sure to be a member, on the coarse clock. Otherwise 0. It is
+    /// written under the engine's lock.
+    settled_until_ns: AtomicU64,
     /// Whether any rank needs commands to reach any part.
     is_served: bool,
     attachments: Arc<Mutex<Attachments>>,
@@ -184,6 +187,9 @@ impl Window {
         let result = engine
             .check_membership_if_open(self.comm.comm)
             .and_then(|()| engine.check_window(self.comm.comm, "synchronizing a window"));
+        let is_settled = result.is_ok() && engine.is_window_settled(self.comm.comm);
+        // Release: pairs with the acquire in `is_settled`, whose caller may read what another thread has fetched.
+        self.settled_until_ns.store(if is_settled { engine.member_until_ns() } else { 0 }, Release);
         engine.end();
         result
     }
@@ -218,14 +224,11 @@ impl Window {
     #[inline(always)]
     fn is_settled(&self) -> bool {
         atomic::fence(SeqCst);
-        let engine = self.comm.runtime.lock_engine();
         let count = self.flushes.load(Relaxed).wrapping_add(1);
         self.flushes.store(count, Relaxed);
-        let is_settled = !count.is_multiple_of(FLUSHES_A_PASS)
-            && engine.has_checked_membership()
-            && engine.is_window_settled(self.comm.comm);
-        engine.end();
-        is_settled
+        !count.is_multiple_of(FLUSHES_A_PASS)
+            && !self.status.has_failed()
+            && coarse_now_ns() < self.settled_until_ns.load(Acquire)
     }
 
     /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
@@ -255,6 +258,7 @@ impl Window {
         self.flush(self.comm.side())?;
         // Otherwise a later barrier could overtake the news, and a target's test after that would still say no.
         self.wait_for(|engine| {
+            self.settled_until_ns.store(0, Relaxed);
             engine.signal_ranks(self.comm.comm, targets, WindowMessage::Completed);
             let afar = targets.iter().copied().filter(|&target| self.local(target).is_none());
             engine.confirm_signals(self.comm.comm, afar)

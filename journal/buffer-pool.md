@@ -1,0 +1,1 @@
+# One pool of buffers for a node
