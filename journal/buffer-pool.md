@@ -16,7 +16,7 @@ A figure such as x1.40 is the median of the library's time over the bare one.
 | Waiting for a buffer when there is none | A few paused receivers could stop everybody |
 | **A bitmap of slabs, buffers that change owners, and pieces through the ring if there is none** | Chosen, and the only one built |
 
-- Only its owner frees a buffer, so nothing can be corrupted. A process keeps at most three quarters of its share, and the frames in one ring hold at most 512 KiB.
+- Only its owner frees a buffer, so nothing can be corrupted. A process keeps at most four fifths of its share, and the frames in one ring hold at most 512 KiB.
   That second bound needs no counter: a pooled frame's record skips a proportional part of its ring.
 - What a dead process held is lost for the rest of the job. When all is lost, frames of any size still arrive, in pieces of 2 KiB on a dense node.
 - A buffer goes back to the peer that it came from. Otherwise each process would in time map, and fault on, every buffer of the node. That was reasoned, not measured.

@@ -45,7 +45,7 @@ pub const FRAME_BYTES: usize = 64 << 10;
 pub const BUFFER_GAP_BYTES: usize = 4 << 10;
 
 /// How much of its share of the pool a process may keep.
-pub const KEPT_PERCENT: usize = 75;
+pub const KEPT_PERCENT: usize = 80;
 
 /// How many buffers a process keeps for one other.
 pub const KEPT_PAIR_BUFFERS: usize = 16;

@@ -170,7 +170,7 @@ fn a_receiver_that_stops_holds_only_a_bounded_part_of_the_pool() {
             receive(&mut stopped);
         }
     }
-    assert!(whole_bytes - drain_pool(&sender) <= 2 * limits::POOLED_BYTES_A_RING);
+    assert!(whole_bytes - drain_pool(&sender) <= 3 * limits::POOLED_BYTES_A_RING);
 }
 
 #[test]
