@@ -51,6 +51,8 @@ pub enum Note {
     Extinct(bool),
     /// Flooded: the job has left these processes out.
     LeftOut(Vec<Range<Process>>),
+    /// Passed on: a launcher of keepers on the sender's side of the link has had SIGTERM.
+    Terminated,
 }
 
 /// What came over a link: a note, or else its end.
