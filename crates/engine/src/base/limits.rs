@@ -49,6 +49,8 @@ pub(crate) fn vector_plans(members: usize) -> usize {
 pub const EAGER_BYTES: usize = 64 << 10;
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
+/// The largest message that goes to another node with its RTS. A raised allowance has room for one.
+pub(crate) const WITH_RTS_BYTES: usize = 2 * FAR_EAGER_BYTES;
 /// The most passes that the start of a longer one makes. Each sends a fragment, so a huge message is still left to overlap.
 pub(crate) const STARTING_PASSES: usize = 32;
 /// How many of the latest receives are searched for one that expects a given sender.
