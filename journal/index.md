@@ -96,6 +96,7 @@
 - [exit-status](exit-status.md): ranks tell the launcher whom the job finished without, or that it failed.
 - [identities](identities.md): a job is known by a required name, and a job with spares runs one program.
 - [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
+- [batch-systems](batch-systems.md): PBS and LSF start an agent on each node, and are trusted with nothing else.
 
 ## The interface
 - [interface](interface.md): the C ABI is generated from one table.
@@ -110,9 +111,12 @@
 - [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
+- [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
+- [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.

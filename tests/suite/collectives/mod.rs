@@ -2,6 +2,7 @@
 
 mod against_reference;
 mod compression;
+mod exact_sum;
 mod reductions;
 mod tidal_model;
 mod topologies;

@@ -46,9 +46,6 @@ impl<F: Fabric> Comm<F> {
         {
             return true;
         }
-        if self.is_trade(worker, to, data.bytes) {
-            return false;
-        }
         self.outgoing.try_send(
             worker,
             &mut self.peer_table,
@@ -61,12 +58,6 @@ impl<F: Fabric> Comm<F> {
                 if is_remote || data.bytes >= RIDDEN_BYTES { self.incoming.take_owed_credit(to) } else { 0 }
             },
         )
-    }
-
-    #[inline(always)]
-    fn is_trade(&mut self, worker: &Worker<F>, to: Rank, bytes: usize) -> bool {
-        self.outgoing.may_trade(bytes, || self.peer_table.frame_bytes(worker, to))
-            && self.incoming.expects(to)
     }
 
     /// Starts a send. Also returns whether the message is held for lack of credit.
@@ -124,7 +115,7 @@ impl<F: Fabric> Comm<F> {
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
     ) -> (Request, bool) {
-        let (to, tag, mode) = address;
+        let (to, ..) = address;
         let request =
             worker.requests.open(self.peer_table.id, worker.is_remote(self.peer_table.group.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
@@ -134,16 +125,25 @@ impl<F: Fabric> Comm<F> {
             );
             return (request, false);
         }
-        if mode == SendMode::Standard
-            && self.is_trade(worker, to, data.bytes)
-            && self
-                .outgoing
-                .try_trade(worker, &mut self.peer_table, request, (to, tag), &data, guard)
-                .is_some()
-        {
-            return (request, false);
-        }
         (request, self.outgoing.send(worker, &mut self.peer_table, request, address, data, guard))
+    }
+
+    /// Whether all there is to [`receive`](Self::receive) is to post: nothing has failed, come early or been held back.
+    #[inline(always)]
+    pub fn may_just_post(&self) -> bool {
+        self.error_state.comm_error.is_none() && self.incoming.is_undisturbed()
+    }
+
+    #[inline(always)]
+    pub fn just_post(
+        &mut self,
+        worker: &mut Worker<F>,
+        pattern: Pattern,
+        buffer: Buffer<F::Region>,
+    ) -> Request {
+        let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
+        self.incoming.just_post(request, pattern, buffer);
+        request
     }
 
     #[inline(always)]
