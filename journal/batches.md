@@ -50,3 +50,25 @@ The cipher comes from `ring`, which uses the vector AES instructions, in place o
 
 ## The price
 Blocking sends used to be [coalesced](floods.md) after 32 in a row, and then waited for milliseconds though they were complete. The rule ends that, so a flood of short blocking sends is slower.
+
+When 23 ranks each send one rank 400 messages of 64 bytes on 6x4, three runs took 13.1, 13.8 and 14.3 ms, against 6.9, 3.4 and 7.9 before. Open MPI took 4.5 to 5.0, and Intel MPI 12.8 to 14.1.
+[This patch](blocking-floods.patch) holds blocking sends too after 32 in a row, under the same alarm. On 4x4, in unoptimized builds, it took that flood from 5.7 to 9.1 ms down to 4.4 to 5.2. Its tests were not run.
+It is left out because a send that has returned would then be lost if its process were killed within those 48 us.
+
+## Where it stands
+Release builds with 16 code generation units, on a machine of their own, in three alternating runs. "Now" has the shorter path of a request and the node's pool of buffers too.
+The host was busy in the third run of "before" and the peers, and in the second of "now".
+
+| | Before | Now | Best peer | Speed over the peer's, by medians | Target |
+|---|--:|--:|--:|--:|--:|
+| 8 fields of 512 B, 4x4 | 584, 410, 545 | 124, 130, 137 | 452, 412, 462 | 3.5 | 5 |
+| 8 fields of 4 KiB | 702, 494, 669 | 199, 293, 237 | 526, 509, 524 | 2.2 | 3 |
+| A neighbourhood call of 512 B | 82, 55, 73 | 46, 77, 55 | 56, 52, 51 | 0.9 | 2.5 |
+| One field of 8 B, 4x8 | 78, 44, 518 | 37, 334, 42 | 41, 38, 49 | 1.0 | |
+| 512 B | 127, 48, 960 | 48, 75, 46 | 47, 40, 54 | 1.0 | |
+| 4 KiB | 101, 67, 175 | 58, 144, 60 | 60, 49, 89 | 1.0 | |
+| 32 KiB | 244, 154, 797 | 154, 450, 170 | 158, 150, 223 | 0.9 | |
+| 256 KiB | 2,468, 1,556, 7,357 | 1,580, 3,304, 1,625 | 1,197, 1,204, 1,403 | 0.7 | 0.8 |
+| 1 MiB | 11,859, 10,747, 18,230 | 10,404, 14,817, 11,255 | 7,588, 7,769, 8,690 | 0.7 | 0.8 |
+
+The peer is Intel MPI on 4x4, and the better of that and Open MPI on 4x8. MPICH was not run. In the quietest runs, single fields on 4x8 are no more than a sixth quicker than before, and long ones not at all.

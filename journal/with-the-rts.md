@@ -45,4 +45,6 @@ On 4x4, with an unoptimized build against the release before it, two runs each i
 | With the RTS | 1,013, 1,001 | 1,205, 1,225 |
 | Intel MPI | 826, 839 | 938, 979 |
 
+**On 4x8 it showed no gain:** 1,580 and 1,625 against 1,556 in the quiet runs of [a later series](batches.md#where-it-stands). That build had other changes inside the node too, and the cause was not traced.
+
 **What is left.** The receiver reads into a buffer of its own, sums that, and copies it. Reading straight into the posted receive needs the transport to match tags. The CTS is one more write for each message.
