@@ -115,6 +115,8 @@
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
+- [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.

@@ -18,7 +18,7 @@ A bare exchange on 16 cores, with no MPI. Medians of seven batches, with the var
 | Single copy | | | | 125 | 777 | 3,009 |
 | Single copy with a guard's pass | | | | | 822 | 3,861 |
 
-A ring's line crosses between the cores twice for each use. A [swap buffer](../crates/shoal/src/shm/swap.rs) is written by whoever read it last, and crosses once.
+A ring's line crosses between the cores twice for each use. A swap buffer, which now comes from [a pool](buffer-pool.md), is written by whoever read it last, and crosses once.
 Zen 5 gave the same order, except that single copy lost at 1 MiB too: 4,348 against 2,790. Prefetching for writing, `rep movsb`, hand-written loops and pieces of 16 or 64 KiB gained nothing over `memcpy`.
 
 ## What each change gains

@@ -34,17 +34,24 @@ impl EngineGuard<'_> {
     /// is silent.
     #[inline(always)]
     pub(crate) fn check_membership(&mut self, comm: CommId) -> Result<(), Error> {
-        if coarse_now() >= self.state.next_membership_check {
-            self.state.renew_membership(comm)
-        } else {
-            Ok(())
-        }
+        if self.has_checked_membership() { Ok(()) } else { self.state.renew_membership(comm) }
     }
 
-    /// The same for a collective, which a closed communicator refuses at once, whatever has become of this process.
+    /// Whether it has looked lately.
+    #[inline(always)]
+    fn has_checked_membership(&self) -> bool {
+        coarse_now() < self.state.next_membership_check
+    }
+
+    /// When it must next look, by [`coarse_now_ns`].
+    pub(crate) fn member_until_ns(&self) -> u64 {
+        nanoseconds(self.state.next_membership_check)
+    }
+
+    /// Like [`check_membership`](Self::check_membership), for a collective, which a closed communicator refuses at once, whatever has become of this process.
     #[inline(always)]
     pub(crate) fn check_membership_if_open(&mut self, comm: CommId) -> Result<(), Error> {
-        if coarse_now() >= self.state.next_membership_check && !self.is_closed(comm) {
+        if !self.has_checked_membership() && !self.is_closed(comm) {
             self.state.renew_membership(comm)
         } else {
             Ok(())
@@ -199,6 +206,17 @@ impl Runtime {
             }
         }
     }
+}
+
+/// [`coarse_now`] in one word.
+#[inline(always)]
+pub(crate) fn coarse_now_ns() -> u64 {
+    nanoseconds(coarse_now())
+}
+
+#[inline(always)]
+fn nanoseconds(time: Timespec) -> u64 {
+    u64::from(time.tv_sec as u32) * 1_000_000_000 + u64::from(time.tv_nsec as u32)
 }
 
 /// The time of the kernel's last timer interrupt, which is a word in memory.

@@ -46,6 +46,7 @@ use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
+pub(crate) use self::membership::coarse_now_ns;
 use self::state::State;
 pub use self::state::report;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
@@ -171,6 +172,8 @@ impl Runtime {
             quota_cores: shoal_os::room::quota_cores(),
         });
         if machine.crowding == 1 {
+            // A setting may say so where the count of cores did not.
+            self.lock.favour_this_thread();
             state
                 .backoff
                 .set_home(Home { local: residents().filter(|&process| process < me).count(), locals });

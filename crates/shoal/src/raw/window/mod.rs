@@ -21,8 +21,8 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{self, AtomicBool};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{self, AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::WindowStatus;
@@ -41,8 +41,11 @@ pub use self::transfers::Place;
 use super::action::wait_for;
 use super::{Action, Comm, Request, Result};
 use crate::Failure;
-use crate::progress::RealEngine;
+use crate::progress::{RealEngine, coarse_now_ns};
 use crate::shm::limits::WINDOW_BYTES;
+
+/// One in so many flushes with nothing to wait for makes a pass, since its caller may be polling for another rank's access.
+const FLUSHES_A_PASS: u32 = 32;
 
 /// Where a window's memory comes from.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -104,6 +107,11 @@ pub struct Window {
     /// The largest command for any of them.
     near_command_bytes: usize,
     status: Arc<WindowStatus>,
+    /// Counts the flushes. Threads may lose counts.
+    flushes: AtomicU32,
+    /// While nothing is left to flush: until when this process is sure to be a member, on the coarse clock. Otherwise 0. It is
+    /// written under the engine's lock.
+    settled_until_ns: AtomicU64,
     /// Whether any rank needs commands to reach any part.
     is_served: bool,
     attachments: Arc<Mutex<Attachments>>,
@@ -179,6 +187,9 @@ impl Window {
         let result = engine
             .check_membership_if_open(self.comm.comm)
             .and_then(|()| engine.check_window(self.comm.comm, "synchronizing a window"));
+        let is_settled = result.is_ok() && engine.is_window_settled(self.comm.comm);
+        // Release: pairs with the acquire in `is_settled`, whose caller may read what another thread has fetched.
+        self.settled_until_ns.store(if is_settled { engine.member_until_ns() } else { 0 }, Release);
         engine.end();
         result
     }
@@ -194,13 +205,30 @@ impl Window {
     /// Completes this process's accesses to `targets`.
     #[inline]
     pub fn flush(&self, targets: Range<Rank>) -> Result<()> {
+        if self.is_settled() {
+            return Ok(());
+        }
         self.wait_for(|engine| engine.flush_window(self.comm.comm, targets))
     }
 
     /// Waits until this process's accesses to `targets` have done with their buffers.
     #[inline]
     pub fn flush_local(&self, targets: Range<Rank>) -> Result<()> {
+        if self.is_settled() {
+            return Ok(());
+        }
         self.wait_for(|engine| engine.await_buffers(self.comm.comm, targets, 0))
+    }
+
+    /// The short way to flush: whether every access so far is complete, and the window [intact](Self::check_intact).
+    #[inline(always)]
+    fn is_settled(&self) -> bool {
+        atomic::fence(SeqCst);
+        let count = self.flushes.load(Relaxed).wrapping_add(1);
+        self.flushes.store(count, Relaxed);
+        !count.is_multiple_of(FLUSHES_A_PASS)
+            && !self.status.has_failed()
+            && coarse_now_ns() < self.settled_until_ns.load(Acquire)
     }
 
     /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
@@ -230,6 +258,7 @@ impl Window {
         self.flush(self.comm.side())?;
         // Otherwise a later barrier could overtake the news, and a target's test after that would still say no.
         self.wait_for(|engine| {
+            self.settled_until_ns.store(0, Relaxed);
             engine.signal_ranks(self.comm.comm, targets, WindowMessage::Completed);
             let afar = targets.iter().copied().filter(|&target| self.local(target).is_none());
             engine.confirm_signals(self.comm.comm, afar)
