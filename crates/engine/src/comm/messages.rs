@@ -46,9 +46,6 @@ impl<F: Fabric> Comm<F> {
         {
             return true;
         }
-        if self.is_trade(worker, to, data.bytes) {
-            return false;
-        }
         self.outgoing.try_send(
             worker,
             &mut self.peer_table,
@@ -63,12 +60,6 @@ impl<F: Fabric> Comm<F> {
         )
     }
 
-    #[inline(always)]
-    fn is_trade(&mut self, worker: &Worker<F>, to: Rank, bytes: usize) -> bool {
-        self.outgoing.may_trade(bytes, || self.peer_table.frame_bytes(worker, to))
-            && self.incoming.expects(to)
-    }
-
     /// Starts a send. Also returns whether the message is held for lack of credit.
     #[inline(always)]
     pub fn send(
@@ -78,8 +69,8 @@ impl<F: Fabric> Comm<F> {
         data: Buffer<F::Region>,
         guarding: Guarding,
     ) -> (Request, bool) {
-        if guarding == Guarding::On && self.is_long_and_far(worker, address.0, data.bytes) {
-            return self.announce_and_guard(worker, address, data);
+        if self.is_long_and_far(worker, address.0, data.bytes) {
+            return self.send_long(worker, address, data, guarding);
         }
         let guard = (guarding == Guarding::On).then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
@@ -91,17 +82,27 @@ impl<F: Fabric> Comm<F> {
         bytes > FAR_EAGER_BYTES && worker.is_remote(self.peer_table.group.process(to))
     }
 
-    /// Only the fragments carry the guard, so it is made while the RTS and the CTS are on their way.
     #[inline(never)]
-    fn announce_and_guard(
+    fn send_long(
         &mut self,
         worker: &mut Worker<F>,
-        address: (Rank, Tag, SendMode),
+        address @ (to, ..): (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
+        guarding: Guarding,
     ) -> (Request, bool) {
+        if self.obstacle(Some(to)).is_none()
+            && self.outgoing.may_send_with_rts(worker, &self.peer_table, to, data.bytes)
+        {
+            let request = worker.requests.open(self.peer_table.id, true);
+            self.outgoing.send_with_rts(worker, &mut self.peer_table, request, address, data, guarding);
+            return (request, false);
+        }
+        // Only the fragments carry the guard, so it is made while the RTS and the CTS are on their way.
         let (request, is_held) = self.send_under(None, worker, address, data.clone());
-        let guard = guard_of(&mut worker.fabric, &data);
-        self.outgoing.set_guard(&worker.requests, request, guard);
+        if guarding == Guarding::On {
+            let guard = guard_of(&mut worker.fabric, &data);
+            self.outgoing.set_guard(&worker.requests, request, guard);
+        }
         (request, is_held)
     }
 
@@ -114,7 +115,7 @@ impl<F: Fabric> Comm<F> {
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
     ) -> (Request, bool) {
-        let (to, tag, mode) = address;
+        let (to, ..) = address;
         let request =
             worker.requests.open(self.peer_table.id, worker.is_remote(self.peer_table.group.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
@@ -124,16 +125,25 @@ impl<F: Fabric> Comm<F> {
             );
             return (request, false);
         }
-        if mode == SendMode::Standard
-            && self.is_trade(worker, to, data.bytes)
-            && self
-                .outgoing
-                .try_trade(worker, &mut self.peer_table, request, (to, tag), &data, guard)
-                .is_some()
-        {
-            return (request, false);
-        }
         (request, self.outgoing.send(worker, &mut self.peer_table, request, address, data, guard))
+    }
+
+    /// Whether all there is to [`receive`](Self::receive) is to post: nothing has failed, come early or been held back.
+    #[inline(always)]
+    pub fn may_just_post(&self) -> bool {
+        self.error_state.comm_error.is_none() && self.incoming.is_undisturbed()
+    }
+
+    #[inline(always)]
+    pub fn just_post(
+        &mut self,
+        worker: &mut Worker<F>,
+        pattern: Pattern,
+        buffer: Buffer<F::Region>,
+    ) -> Request {
+        let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
+        self.incoming.just_post(request, pattern, buffer);
+        request
     }
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{PoisonError, RwLock};
 
-use crate::handle::{self, FIRST_MADE, Handle};
+use crate::handle::{self, FIRST_MADE, Handle, PREDEFINED_TYPES};
 use crate::number::{self, Number};
 use crate::{Ref, c, recorded, refuse, section, sentinel};
 
@@ -95,6 +95,10 @@ pub fn widened(datatype: Handle) -> Option<Handle> {
 /// C's datatype for a promoted one. `generate/constants.rs` has the values.
 #[inline]
 fn meaning(datatype: Handle) -> Option<Handle> {
+    if PREDEFINED_TYPES.contains(&datatype) { None } else { meaning_of_other(datatype) }
+}
+
+fn meaning_of_other(datatype: Handle) -> Option<Handle> {
     let wide = |offset| widened(datatype.wrapping_sub(offset));
     if wide(handle::widen(c::TOO_WIDE)).is_some() {
         refuse(
@@ -145,8 +149,20 @@ pub fn confirm_wide(datatype: Handle) {
 }
 
 /// Ends the job if a buffer that the call uses has numbers of another size than its datatype, or may have.
-#[inline(never)]
+#[inline(always)]
 pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
+    // SAFETY: the caller's contract.
+    unsafe {
+        let held = section::number(buffer);
+        if !(PREDEFINED_TYPES.contains(&datatype) && held.is_some() && held == Number::of(datatype)) {
+            check_unlike(datatype, buffer, count);
+        }
+    }
+}
+
+/// For all but a predefined datatype of the buffer's own numbers.
+#[inline(never)]
+unsafe fn check_unlike(datatype: Handle, buffer: Ref, count: Option<i64>) {
     // SAFETY: the caller's contract.
     unsafe {
         if section::first(buffer) == sentinel::IN_PLACE {
@@ -192,8 +208,10 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
         };
         // Old programs pass data of any type through a dummy such as `real buf(*)`, or count a wide number as two.
         let is_untyped = held < named && section::has_assumed_size(buffer);
-        if !is_untyped && !fills(section::array_bytes(buffer), count, datatype) && starts_in(buffer, datatype)
-        {
+        // If a flag may have widened the reals unseen, twice the section may be meant.
+        let is_filled =
+            fills(section::array_bytes(buffer), count, datatype) && !(may_be_wide && held > named);
+        if !is_untyped && !is_filled && starts_in(buffer, datatype) {
             refuse(&format!(
                 "a buffer has numbers of {held} bytes, but its datatype has numbers of {named}, as -fdefault-real-8 or \
                  -fdefault-integer-8 may cause; name a datatype of the buffer's size, such as MPI_REAL8 or MPI_INTEGER8"

@@ -21,6 +21,7 @@ use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
+use crate::shm::limits::FRAME_BYTES;
 use crate::shm::{Doorbell, Futex, Lookout, Node, StagingPool, Withdrawal};
 
 /// The world as the engine of a real process sees it.
@@ -195,6 +196,11 @@ impl RealFabric {
 
     pub(crate) fn rdma_bytes(&self) -> u64 {
         self.network.rdma_bytes()
+    }
+
+    /// Whether a look for frames from other nodes makes a system call.
+    pub(super) fn polls_in_kernel(&self) -> bool {
+        self.network.polls_in_kernel()
     }
 
     /// Whether frames from other nodes wake a sleeper at once.
@@ -528,7 +534,7 @@ impl Transport<Region> for RealFabric {
     #[inline(always)]
     fn frame_bytes(&self, to: Process) -> usize {
         match self.node.local(to) {
-            Some(_) => self.node.frame_bytes(),
+            Some(_) => FRAME_BYTES,
             None => MESSAGE_BYTES,
         }
     }

@@ -46,6 +46,7 @@ use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
+pub(crate) use self::membership::coarse_now_ns;
 use self::state::State;
 pub use self::state::report;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
@@ -159,9 +160,11 @@ impl Runtime {
         let me = state.engine.config().me;
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
+        let polls_in_kernel = state.engine.fabric().polls_in_kernel();
         let can_be_woken = state.engine.fabric().can_wake();
         state.backoff.set_surroundings(Surroundings {
             can_be_woken,
+            polls_in_kernel,
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,
@@ -169,6 +172,8 @@ impl Runtime {
             quota_cores: shoal_os::room::quota_cores(),
         });
         if machine.crowding == 1 {
+            // A setting may say so where the count of cores did not.
+            self.lock.favour_this_thread();
             state
                 .backoff
                 .set_home(Home { local: residents().filter(|&process| process < me).count(), locals });

@@ -45,8 +45,10 @@ impl Store {
         record.extend(prefix.as_bytes());
         payload.region.append_to(payload.offset, payload.bytes, &mut record);
         let mut record = Vec::from(record);
-        if prefix.header.is_zero_copy() {
-            let header = prefix.header.checked_against(&record[PREFIX_BYTES..]);
+        let (header, copy) = (prefix.header, &record[PREFIX_BYTES..]);
+        if header.is_zero_copy() || header.is_guarded() {
+            let header =
+                if header.is_guarded() { header.summed_afresh(copy) } else { header.checked_against(copy) };
             let prefix = Prefix::new(prefix.number, prefix.ack, prefix.flags, header);
             record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
         }
@@ -82,7 +84,7 @@ impl Store {
 struct Kept {
     /// Only the prefix, while the payload is in place.
     record: Vec<u8>,
-    /// The sender's own memory. Such a frame has been written whole to the latest connection.
+    /// The sender's own memory. Such a frame has been written whole to the latest connection, or is the next that it writes.
     in_place: Option<Box<(Transfer, Region)>>,
     /// When the frame was sent, by the process's running time.
     sent_at: Duration,
@@ -99,12 +101,6 @@ impl Kept {
     fn copy_payload(&mut self, store: &mut Store) -> Option<Transfer> {
         let (transfer, region) = *self.in_place.take()?;
         self.record = store.record(&self.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
-        if let Prefix { number, ack, flags, header, .. } = self.prefix()
-            && header.is_guarded()
-        {
-            let prefix = Prefix::new(number, ack, flags, header.summed_afresh(&self.record[PREFIX_BYTES..]));
-            self.record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
-        }
         Some(transfer)
     }
 
@@ -271,6 +267,13 @@ impl Outbox {
     /// The records from `number` on, of which none may be in place.
     pub fn records(&self, number: u32) -> impl Iterator<Item = &[u8]> {
         self.frames.range(number.wrapping_sub(self.first) as usize..).map(|kept| &kept.record[..])
+    }
+
+    /// The prefix and the payload of the frame with this number, if that is in place.
+    #[inline]
+    pub fn in_place(&self, number: u32) -> Option<(&[u8], &Region)> {
+        let kept = self.frames.get(number.wrapping_sub(self.first) as usize)?;
+        Some((&kept.record, &kept.in_place.as_ref()?.1))
     }
 
     /// Brings the acknowledgement in a record up to date, if there is such a record. None of it may be in a stream.

@@ -1,6 +1,7 @@
 //! Put, get and accumulate: straight to a part that this process has mapped, and otherwise as commands.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_engine::limits::BATCH_BYTES;
 use shoal_engine::{Guarding, Sequel, WindowUse};
@@ -258,6 +259,7 @@ impl Window {
             self.flush(self.comm.side())?;
             engine = self.comm.runtime.lock_engine();
         }
+        self.settled_until_ns.store(0, Relaxed);
         engine.command(
             self.comm.comm,
             target,
