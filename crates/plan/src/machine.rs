@@ -84,6 +84,12 @@ const INTERFACE_PERCENT: usize = 75;
 /// each step many times as many packets to lose. This many cover 1,024 nodes in two rounds. See journal/two-hops.md.
 const PARALLEL_MESSAGES: usize = 32;
 
+/// No wire or switch of a cluster makes a hop longer than this. The rest is spent in software, such as a tunnel, which
+/// takes a node's messages in turn. Each is charged one part in [`CARRIED_PER_HOP`] of that rest, up to this same time.
+/// See journal/beside-peers-on-real-machines.md.
+const HARDWARE_HOP_NS: usize = 100_000;
+const CARRIED_PER_HOP: usize = 16;
+
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
 
@@ -132,6 +138,11 @@ impl Machine {
     fn queue_ns(&self, messages: usize) -> usize {
         let each_ns = (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES));
         messages.saturating_sub(PARALLEL_MESSAGES) * each_ns
+    }
+
+    /// What each message takes of the software that makes a hop long.
+    fn carrier_ns(&self) -> usize {
+        (self.hop_ns.saturating_sub(HARDWARE_HOP_NS) / CARRIED_PER_HOP).min(HARDWARE_HOP_NS)
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
@@ -256,7 +267,9 @@ impl Machine {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
             + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
-        self.together_ns(leaders, each_ns).max(messages * self.interface_ns()).max(self.queue_ns(messages))
+        self.together_ns(leaders, each_ns)
+            .max(messages * self.interface_ns().max(self.carrier_ns()))
+            .max(self.queue_ns(messages))
     }
 
     /// The time for one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each

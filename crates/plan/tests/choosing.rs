@@ -108,6 +108,23 @@ fn the_main_jobs_allreduce_takes_two_hops_at_full_size() {
     }
 }
 
+/// Through tunnels, a step with one round among 64 machines took 1.3 times as long as with two. Among 20, one was best.
+#[test]
+fn rounds_through_tunnels_are_narrow() {
+    let min = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
+    for (nodes, hops) in [(16, 1), (64, 2)] {
+        let layout = Arc::new(Layout::block(&vec![2; nodes]));
+        for hop_ns in [500_000, 800_000, 1_600_000, 3_150_000] {
+            let chosen = choose(&layout, &min, &Machine { hop_ns, ..bridged(250_000) }, None);
+            assert!(
+                chosen.answers_to("exchange") && chosen.cost.hops == hops,
+                "{} at {hop_ns} ns",
+                chosen.name
+            );
+        }
+    }
+}
+
 /// Slices of 10 KiB took up to 1.4 times as long, since each has a grant and acknowledgements.
 #[test]
 fn a_long_reduce_on_a_slow_link_is_cut_coarsely() {

@@ -212,6 +212,14 @@ pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
 /// A frame may be lost if it is unacknowledged after so many round trips.
 pub const LOSS_ROUND_TRIPS: u32 = 4;
 
+/// Where a round trip takes [`LONG_ROUND_TRIP`], ranks are many of them apart, and needless copies load whatever makes it
+/// so long. So a process that has never lost a packet waits this many. See journal/beside-peers-on-real-machines.md.
+pub const LOSSLESS_ROUND_TRIPS: u32 = 32;
+/// See [`LOSSLESS_ROUND_TRIPS`].
+pub const LONG_ROUND_TRIP: Duration = Duration::from_micros(600);
+/// The most that those may take: half of the kernel's own timeout.
+pub const LONGEST_LOSSLESS_TIMEOUT: Duration = ms(100);
+
 /// The least loss timeout. Ranks are often this much apart for no fault of the network.
 pub const LEAST_LOSS_TIMEOUT: Duration = Duration::from_micros(400);
 

@@ -16,8 +16,9 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
-    LOSS_PROBES, LOSS_ROUND_TRIPS, LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
+    BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONG_ROUND_TRIP, LONGEST_LOSSLESS_TIMEOUT,
+    LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF, LOSS_PROBES, LOSS_ROUND_TRIPS, LOSSLESS_ROUND_TRIPS,
+    LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
 use super::{Channels, Context, Route};
@@ -36,6 +37,7 @@ pub struct Losses {
 impl<L, C> Context<L, C> {
     #[cold]
     pub(super) fn note_losses(&mut self, peer: Process, packets: u32) {
+        self.loss_clock.has_lost = true;
         self.losses =
             Losses { packets: self.losses.packets + u64::from(packets), node: self.directory.node_of(peer) };
     }
@@ -54,6 +56,8 @@ pub(super) struct LossClock {
     is_waiting: bool,
     /// How many other ranks share the process's core. Each makes an acknowledgement later.
     rivals: u32,
+    /// Whether any packet to or from this process has been lost.
+    pub has_lost: bool,
     /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
     agenda: BinaryHeap<Reverse<(u64, Route)>>,
 }
@@ -68,6 +72,16 @@ impl LossClock {
         let is_counted = std::mem::take(&mut self.is_waiting) || gap_ns >= counted_ns;
         self.now_ns += if is_counted { gap_ns } else { gap_ns.min(poll_ns) };
         gap_ns <= poll_ns
+    }
+
+    /// After how long a frame on a connection with this `round_trip` may be lost.
+    fn timeout(&self, lane: Lane, round_trip: Duration) -> Duration {
+        let usual = (LEAST_LOSS_TIMEOUT * (1 + self.rivals)).max(LOSS_ROUND_TRIPS * round_trip);
+        match lane {
+            Lane::Bulk => BULK_LOSS_FACTOR * usual,
+            Lane::Small if self.has_lost || round_trip < LONG_ROUND_TRIP => usual,
+            Lane::Small => usual.max(LONGEST_LOSSLESS_TIMEOUT.min(LOSSLESS_ROUND_TRIPS * round_trip)),
+        }
     }
 
     #[inline]
@@ -111,10 +125,8 @@ impl LossTimer {
     /// Asks the link about the stream, which is done once a tick.
     #[cold]
     fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
-        let factor = if route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
         let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
-        let least = LEAST_LOSS_TIMEOUT * (1 + cx.loss_clock.rivals);
-        let timeout = round_trip.map(|time| factor * least.max(LOSS_ROUND_TRIPS * time));
+        let timeout = round_trip.map(|time| cx.loss_clock.timeout(route.lane, time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
         if route.lane == Lane::Small
             && let packets @ 1.. = cx.link.lost_packets(stream).saturating_sub(self.lost_packets)
@@ -221,5 +233,21 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.loss_clock.advance(self.cx.clock.now());
         self.cx.loss_clock.is_waiting = true;
         self.cx.loss_clock.time_left_ns().map(Duration::from_nanos)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_path_that_has_lost_nothing_is_given_more_time() {
+        let timeouts_us = |has_lost| {
+            let clock = LossClock { has_lost, ..LossClock::default() };
+            [120, 1000, 10_000, 40_000]
+                .map(|us| clock.timeout(Lane::Small, Duration::from_micros(us)).as_micros())
+        };
+        assert_eq!(timeouts_us(false), [480, 32_000, 100_000, 160_000]);
+        assert_eq!(timeouts_us(true), [480, 4000, 40_000, 160_000]);
     }
 }
