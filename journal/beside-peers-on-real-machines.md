@@ -17,3 +17,35 @@ By medians that is 0.85 of the best peer's speed, and 0.79 before the mends, whi
 
 **The next question.** Where does a step's extra time go there: into the one round to 63 peers, into datagrams that are sent again though merely late, or into waiting awake?
 Forced plans and counts of packets on the same 64 machines can tell. One machine has no tunnels to load.
+
+## Forced plans and counted packets
+
+A program of 100 to 120 steps with no transpose, on two fresh sets of machines. The second set's hosts were busier, and its Shoal was a draft build, which matters little in a step of 40 ms.
+Packets are a machine's TCP segments and datagrams in a step, those of its tunnel included.
+
+| A step alone, ms | First set | Second set | Packets | Second set, with ten times the loss timeout | Packets |
+|---|---|---|--:|---|--:|
+| One round of 64, the model's choice | 53, 31 | 53, 48, 57 | 693 | 55, 48, 46 | 424 |
+| 8x8, one leader | 34, 23 | 42, 48, 38 | 208 | 39, 40, 37 | 137 |
+| 8x8, two leaders | 38, 28 | | | 36, 40, 39 | 134 |
+| 8x8, two leaders that nap | 31, 32 | | | | |
+| 4x4x4, one leader | 19, 19 | 38, 54, 35 | 165 | 39, 38, 36 | 110 |
+| Six rounds of 2 | 23, 24 | | | | |
+| Intel MPI | 30, 22 | 35, 35, 39 | 104 | | |
+| MPICH | 26, 28 | | | | |
+
+**A step's time follows its packets, and not its hops.** Both of our earlier guesses were off: naps made no clear difference here, and the fault in a message's cost was not noise.
+A send takes its rank 10 us, as start-up reads, but the tunnel's work is in no figure. One machine's round trip to 1, 8 and 16 others took 3.4, 11 and 17 ms at the median.
+
+| Cause | Mend |
+|---|---|
+| The model took one round to 63 peers | A hop of over 100 us is made of software, so each message is charged a sixteenth of the excess, up to 100 us. 64 machines take 8x8, and 16 still take one round, which [was best on 20](real-machines.md#why-the-step-grows) |
+| A datagram is acknowledged by the peer's next frame, a whole step later. The loss timer ran out after four round trips, so nearly all went by TCP as well | With round trips of 600 us or more, a process that has never lost a packet waits 32 of them |
+
+**Not built.**
+
+- Timing a round to many nodes at start-up. It is the true figure, but its quartiles varied by twice between two starts, and the plan would too.
+- A timeout that follows the measured wait, or that doubles after each needless copy. A wait for another rank's repair would lengthen it, and so the next repair, without bound.
+- Repair on the receiver's demand, which would send nothing for a peer that is merely late. The transport does not know whom a call awaits.
+
+**The cost** (reckoned). Where a long hop is all wire, 64 nodes take two hops for one. A process's first loss on a long path is repaired eight times as late.

@@ -15,3 +15,19 @@ Heartbeats do not depend on the rank. Beside one that only computes, the thread 
 
 **The cost.** One yield in each such wait. One more reading of the clock for each exchange of over 100 us. A stall that begins just after an early tick is first counted up to 30 ms later.
 An agent whose own rank computes answers each round of an agreement a few milliseconds later.
+
+## Counts
+
+Emulated on 4x3 with priorities, three runs of each build in turn, all three mends together. A preemption counts if it falls in the computing.
+
+| For each rank, a second | Before | After |
+|---|---|---|
+| Steps of 0.5 ms alone: preemptions | 5.8, 7.6, 7.1 | 3.3, 2.1, 2.8 |
+| The service thread's turns | 13, 12, 11 | 3.2, 3.5, 3.0 |
+| The same beside a transpose: preemptions | 4.6, 6.1, 6.5 | 2.0, 1.1, 2.8 |
+| The service thread's turns | 8.3, 8.5, 7.5 | 0.1, 0.1, 0.5 |
+| Steps of 2.3 ms alone: preemptions | **273, 253, 252** | **9.5, 7.2, 5.4** |
+| The service thread's turns | 291, 267, 264 | 3.7, 3.5, 3.0 |
+
+The last two rows are the alarm's doing alone. The heartbeat thread still takes 11 turns a second, of 55 us. Where a rank computes for longer than its time slice, some fall in the computing.
+Preemptions by the kernel's threads and by other programs are in these counts too. The host was too busy for the steps' times to show anything.

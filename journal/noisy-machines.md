@@ -40,4 +40,6 @@ It does not make a send dear, so it shows only the first cause.
 | 8c0cde75, two runs | 14.2 (14.3) | 9.5 (9.5) | 1.35 (1.39) | 0.99 (1.03) | 0.74 |
 | With both mends, three runs | 9.6 (9.9) | 9.3 (10.1) | 0.95 (1.00) | 0.98 (1.01) | 1.04 |
 
-What is left is the tenants' own time, which every library pays. The earlier build went from 0.65 to 1.10 on the 64 machines.
+What is left is the tenants' own time, which every library pays.
+
+**On the real machines these two mends were not enough:** 0.85 for 0.79, within the noise. [The larger causes](beside-peers-on-real-machines.md) were a wide round and needless copies, which load a tunnel that the testbed lacks.
