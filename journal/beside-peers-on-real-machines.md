@@ -49,3 +49,15 @@ A send takes its rank 10 us, as start-up reads, but the tunnel's work is in no f
 - Repair on the receiver's demand, which would send nothing for a peer that is merely late. The transport does not know whom a call awaits.
 
 **The cost** (reckoned). Where a long hop is all wire, 64 nodes take two hops for one. A process's first loss on a long path is repaired eight times as late.
+
+## With both mends: 0.90
+
+A fourth set of machines, and four rounds. The build also has [batches](batches.md), so halos now go as datagrams too.
+
+| Free links | Now | 8c0cde75 | Intel MPI | MPICH |
+|---|---|---|---|---|
+| A leg, s | 2.80, 3.09, 3.09, 2.48 | 3.96, 5.06, 2.76, 3.59 | 2.75, 2.41, 2.66, 2.65 | 2.78, 3.83, 2.81, 2.25 |
+| A step alone, ms | 21.6, 30.9, 27.5, 27.3 | 40.2, 47.5, 27.6, 33.0 | 23.8, 19.4, 25.1, 23.7 | 32.4, 37.5, 24.5, 26.7 |
+
+By medians the leg has 0.90 of Intel MPI's speed, where 8c0cde75 has 0.70, and 0.95 of MPICH's. **The aim of 1.0 is missed.** Slow links were not run again.
+A step has 119 packets, where it had about 690 and Intel MPI's has about 100. Its allreduce is still 14 messages for Intel MPI's 6. In the first set 4x4x4, with 9, was the quickest of all, so a dearer message is the next thing to try.
