@@ -21,6 +21,8 @@
 - [quiet-ranks](quiet-ranks.md): the library's threads and timers keep off a stepping rank's core.
 - [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
 - [zero-copy](zero-copy.md): large blocks spliced to their sockets, with the guards as their checksums.
+- [compression](compression.md): frames shrink where the link is the limit, and nearly all of the gain is zeroes.
+- [huge-pages](huge-pages.md): the passes of a transpose over memory, and why its buffers move to huge pages only slowly.
 - [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
 - [packages](packages.md): a wheel and a Debian package hold the tree that `make install` makes.
@@ -75,6 +77,7 @@
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
+- [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
@@ -112,6 +115,8 @@
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
+- [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
+- [with-the-rts](with-the-rts.md): long messages between nodes, in one write and with no copy.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

@@ -149,16 +149,21 @@ impl Runtime {
     }
 
     /// Fits the choice of algorithms, and the way of waiting, to what was measured at start-up.
-    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory) {
+    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory, may_compress: bool) {
         let mut state = self.lock.enter();
+        if may_compress {
+            state.engine.fabric().allow_compression();
+        }
         state.engine.set_machine(machine);
         state.engine.fabric().set_crowding(machine.crowding, directory);
         let me = state.engine.config().me;
         let residents = || directory.residents(directory.node_of(me));
         let locals = residents().count();
+        let polls_in_kernel = state.engine.fabric().polls_in_kernel();
         let can_be_woken = state.engine.fabric().can_wake();
         state.backoff.set_surroundings(Surroundings {
             can_be_woken,
+            polls_in_kernel,
             hop: Duration::from_nanos(machine.hop_ns as u64),
             crowding: machine.crowding,
             locals,

@@ -38,6 +38,8 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn needs_driving(&self) -> bool;
     /// Whether its data goes by libfabric.
     fn has_rdma(&self) -> bool;
+    /// Whether each `gather` makes a system call.
+    fn polls_in_kernel(&self) -> bool;
     /// Runs the channels' tick now if it is due within `lead`, so that it wakes no thread. A `gather` must follow.
     fn tick_early(&mut self, lead: Duration);
     /// How many bytes it has sent by libfabric.
