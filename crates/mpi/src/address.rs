@@ -27,6 +27,7 @@ unsafe impl Sync for Address {}
 
 impl Address {
     pub const NULL: Self = Self(ptr::null_mut());
+    pub const IN_PLACE: Self = Self(ptr::without_provenance_mut(1));
 
     /// For handing to the program.
     pub fn of<T>(pointer: *const T) -> Self {
@@ -92,6 +93,25 @@ impl Address {
         self.check(bytes)?;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_raw(self.0, bytes) })
+    }
+
+    /// [`input`](Self::input), if this is an ordinary address.
+    #[inline(always)]
+    pub fn plain_input(self, bytes: usize) -> Option<Region> {
+        // SAFETY: as in `input`.
+        self.is_ordinary().then(|| unsafe { Region::from_raw_read_only(self.0, bytes) })
+    }
+
+    /// The same for [`output`](Self::output).
+    #[inline(always)]
+    pub fn plain_output(self, bytes: usize) -> Option<Region> {
+        // SAFETY: as in `input`.
+        self.is_ordinary().then(|| unsafe { Region::from_raw(self.0, bytes) })
+    }
+
+    #[inline(always)]
+    fn is_ordinary(self) -> bool {
+        !self.0.is_null() && !self.is_in_place() && !is_in_section(self.0.addr())
     }
 
     /// The packed data of `count` elements here. Their size must be known to fit.
