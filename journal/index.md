@@ -77,6 +77,7 @@
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
+- [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
@@ -115,6 +116,8 @@
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
+- [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.

@@ -16,8 +16,9 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
-    LOSS_PROBES, LOSS_ROUND_TRIPS, LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
+    BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONG_ROUND_TRIP, LONGEST_LOSSLESS_TIMEOUT,
+    LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF, LOSS_PROBES, LOSS_ROUND_TRIPS, LOSS_TICKS, LOSSLESS_ROUND_TRIPS,
+    LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
 use super::{Channels, Context, Route};
@@ -33,9 +34,30 @@ pub struct Losses {
     pub node: usize,
 }
 
+/// Tells lost packets from late ones, by a count of those that seem lost, which falls again when one turns up.
+#[derive(Default)]
+pub(super) struct LossCount {
+    /// That count at the last ticks.
+    recent: [i64; LOSS_TICKS],
+    counted: i64,
+}
+
+impl LossCount {
+    /// For each tick. Returns how many more are lost. Only as many count as have been missing at every recent tick, and one that
+    /// turns up after all is set against the next.
+    pub fn settle(&mut self, missing: i64) -> u32 {
+        self.recent.rotate_left(1);
+        self.recent[LOSS_TICKS - 1] = missing;
+        let more = (self.recent.into_iter().min().unwrap_or(0) - self.counted).max(0);
+        self.counted += more;
+        more as u32
+    }
+}
+
 impl<L, C> Context<L, C> {
     #[cold]
     pub(super) fn note_losses(&mut self, peer: Process, packets: u32) {
+        self.loss_clock.has_lost = true;
         self.losses =
             Losses { packets: self.losses.packets + u64::from(packets), node: self.directory.node_of(peer) };
     }
@@ -54,6 +76,8 @@ pub(super) struct LossClock {
     is_waiting: bool,
     /// How many other ranks share the process's core. Each makes an acknowledgement later.
     rivals: u32,
+    /// Whether any packet to or from this process has been lost.
+    pub has_lost: bool,
     /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
     agenda: BinaryHeap<Reverse<(u64, Route)>>,
 }
@@ -68,6 +92,16 @@ impl LossClock {
         let is_counted = std::mem::take(&mut self.is_waiting) || gap_ns >= counted_ns;
         self.now_ns += if is_counted { gap_ns } else { gap_ns.min(poll_ns) };
         gap_ns <= poll_ns
+    }
+
+    /// After how long a frame on a connection with this `round_trip` may be lost.
+    fn timeout(&self, lane: Lane, round_trip: Duration) -> Duration {
+        let usual = (LEAST_LOSS_TIMEOUT * (1 + self.rivals)).max(LOSS_ROUND_TRIPS * round_trip);
+        match lane {
+            Lane::Bulk => BULK_LOSS_FACTOR * usual,
+            Lane::Small if self.has_lost || round_trip < LONG_ROUND_TRIP => usual,
+            Lane::Small => usual.max(LONGEST_LOSSLESS_TIMEOUT.min(LOSSLESS_ROUND_TRIPS * round_trip)),
+        }
     }
 
     #[inline]
@@ -88,8 +122,9 @@ pub(super) struct LossTimer {
     timeout_ns: Option<u64>,
     /// The running time at which the round trip was last asked for.
     measured_at: Option<Duration>,
-    /// How many lost packets of the stream were counted by then.
+    /// The most of the stream's packets that have seemed lost.
     lost_packets: u32,
+    losses: LossCount,
     /// When the last frame left, or the timer last ran out.
     started_ns: u64,
     /// How often it has run out since the last frame.
@@ -111,20 +146,20 @@ impl LossTimer {
     /// Asks the link about the stream, which is done once a tick.
     #[cold]
     fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
-        let factor = if route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
         let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
-        let least = LEAST_LOSS_TIMEOUT * (1 + cx.loss_clock.rivals);
-        let timeout = round_trip.map(|time| factor * least.max(LOSS_ROUND_TRIPS * time));
+        let timeout = round_trip.map(|time| cx.loss_clock.timeout(route.lane, time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
-        if route.lane == Lane::Small
-            && let packets @ 1.. = cx.link.lost_packets(stream).saturating_sub(self.lost_packets)
-        {
-            self.lost_packets += packets;
-            cx.note_losses(route.peer, packets);
-            if timeout.is_some_and(|timeout| timeout < LOSSY_RESEND_TIMEOUT) {
-                cx.link.hasten_resending(stream, LOSSY_RESEND_TIMEOUT);
-            }
+        if route.lane == Lane::Bulk {
+            return;
         }
+        let missing = cx.link.lost_packets(stream);
+        if let packets @ 1.. = self.losses.settle(missing.into()) {
+            cx.note_losses(route.peer, packets);
+        }
+        if missing > self.lost_packets && timeout.is_some_and(|timeout| timeout < LOSSY_RESEND_TIMEOUT) {
+            cx.link.hasten_resending(stream, LOSSY_RESEND_TIMEOUT);
+        }
+        self.lost_packets = self.lost_packets.max(missing);
     }
 
     #[inline]
@@ -221,5 +256,21 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.loss_clock.advance(self.cx.clock.now());
         self.cx.loss_clock.is_waiting = true;
         self.cx.loss_clock.time_left_ns().map(Duration::from_nanos)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_path_that_has_lost_nothing_is_given_more_time() {
+        let timeouts_us = |has_lost| {
+            let clock = LossClock { has_lost, ..LossClock::default() };
+            [120, 1000, 10_000, 40_000]
+                .map(|us| clock.timeout(Lane::Small, Duration::from_micros(us)).as_micros())
+        };
+        assert_eq!(timeouts_us(false), [480, 32_000, 100_000, 160_000]);
+        assert_eq!(timeouts_us(true), [480, 4000, 40_000, 160_000]);
     }
 }

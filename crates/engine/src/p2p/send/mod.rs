@@ -3,12 +3,11 @@
 
 mod accounts;
 mod loan;
-mod trade;
 mod with_data;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
     At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Tag, matched_part,
@@ -22,7 +21,7 @@ use crate::base::limits::{
     HEAD_BYTES, NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
     SPARING_ALLOWANCE_BYTES,
 };
-use crate::base::{Outcome, Request, Requests};
+use crate::base::{Outcome, Request, Requests, SlabMap};
 use crate::worker::{Lifetime, Payload, PeerTable, Worker};
 
 struct Message<M> {
@@ -128,8 +127,6 @@ struct Outbox<M> {
     /// Patterns that were asked for and that nothing held matches yet.
     wanted: FxHashSet<Option<Tag>>,
     announced: BTreeMap<u64, Message<M>>,
-    /// The number of the last message that was [traded](trade).
-    last_traded: Option<u64>,
     /// Messages that have had their CTS, with what remains to be sent of each.
     cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
@@ -156,7 +153,6 @@ impl<M: Clone> Outbox<M> {
             held_by_tag,
             wanted,
             announced,
-            last_traded: None,
             cleared,
         }
     }
@@ -496,18 +492,16 @@ impl<M: Clone> Outbox<M> {
 
 /// The sending side of one communicator: an [`Outbox`] for each receiver.
 pub(crate) struct Outgoing<M> {
-    outboxes: FxHashMap<Rank, Outbox<M>>,
+    outboxes: SlabMap<Rank, Outbox<M>>,
     /// What is left of idle ones, once there have been many. This rank's own always stays.
     accounts: Option<Box<accounts::Accounts>>,
     /// The receivers that have sent a CTS and are still due fragments.
     streaming: Vec<Rank>,
-    /// How many more messages are not to be [traded](trade).
-    abstentions: u32,
 }
 
 impl<M: Clone> Outgoing<M> {
     pub fn new() -> Self {
-        Self { outboxes: FxHashMap::default(), accounts: None, streaming: Vec::new(), abstentions: 0 }
+        Self { outboxes: SlabMap::default(), accounts: None, streaming: Vec::new() }
     }
 
     /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it
