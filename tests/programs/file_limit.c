@@ -41,7 +41,7 @@ ssize_t sendmsg(int number, const struct msghdr *message, int flags) {
 
 /* The message is too long for a datagram, so that it takes the connection. */
 static void shift(int distance) {
-    enum { VALUES = 512 };
+    enum { VALUES = 2048 };
     int values[VALUES] = {rank}, from = (rank + size - distance) % size;
     MPI_Sendrecv_replace(values, VALUES, MPI_INT, (rank + distance) % size, 0, from, 0, WORLD, MPI_STATUS_IGNORE);
     CHECK(values[0] == from, "got %d from rank %d", values[0], from);
