@@ -32,6 +32,9 @@ struct Options {
     /// Let small messages pass the switch's queues
     #[arg(long)]
     priorities: bool,
+    /// Make small messages wait behind bulk data in the sender's card
+    #[arg(long)]
+    one_queue: bool,
     /// How long each rank computes in each step
     #[arg(long, default_value_t = 0)]
     compute_us: u64,
@@ -62,6 +65,9 @@ struct Options {
     /// What to simulate
     #[arg(long, value_delimiter = ',', default_value = "allreduce,sum,transpose,both")]
     parts: Vec<Part>,
+    /// Print the length of each step
+    #[arg(long)]
+    each_step: bool,
     /// The results are the same with any number
     #[arg(long, default_value_t = 8)]
     threads: usize,
@@ -110,6 +116,7 @@ impl Options {
             link_bytes_per_ms: 125 * self.mbit,
             card_time: Duration::from_nanos(self.card_ns),
             has_priorities: self.priorities,
+            has_one_queue: self.one_queue,
             noise,
         }
     }
@@ -145,6 +152,10 @@ impl Options {
                 STEPS_ALONE * (Duration::from_nanos(step.cost.time_ns as u64) + 2 * trial.model.computing);
         }
         let record = trial.run(self.threads);
+        if self.each_step {
+            let lengths_us: Vec<_> = record.step_lengths().map(|length| length.as_micros()).collect();
+            println!("Steps, us: {lengths_us:?}");
+        }
         let step = step.map(|step| format!("{}, {} hops ({})", steps(&record), step.cost.hops, step.name));
         let transpose = transpose.map(|transpose| format!("{} ({})", share(&trial, &record), transpose.name));
         step.into_iter().chain(transpose).collect::<Vec<_>>().join(&format!("\n{:21}", ""))

@@ -101,6 +101,8 @@ pub struct Hardware {
     pub card_time: Duration,
     /// Whether the switch lets the small lane pass its queues.
     pub has_priorities: bool,
+    /// Whether a card sends in the order of writing, so that the small lane cannot pass bulk data there.
+    pub has_one_queue: bool,
     /// The interruptions of each core.
     pub noise: Noise,
 }

@@ -80,7 +80,8 @@ impl Link {
     }
 
     pub fn enqueue(&mut self, packet: Box<Packet>) {
-        self.outgoing[packet.lane as usize].push_back(packet);
+        let queue = if self.hardware.has_one_queue { 0 } else { packet.lane as usize };
+        self.outgoing[queue].push_back(packet);
     }
 
     /// Lets go all that the rate allows, the small lane first. If any is left, returns when the next may go.

@@ -73,6 +73,12 @@ impl Record {
         Some(self.steps[..self.steps()].last()?.ended_at / self.steps() as u32)
     }
 
+    /// How long each of them took, from the end of the one before.
+    pub fn step_lengths(&self) -> impl Iterator<Item = Duration> {
+        let ends = self.steps[..self.steps()].iter().map(|step| step.ended_at);
+        ends.scan(Duration::ZERO, |last, end| Some(end - std::mem::replace(last, end)))
+    }
+
     /// The length that `percent` of them kept to.
     pub fn step_percentile(&self, percent: usize) -> Option<Duration> {
         let mut lengths: Vec<_> = self.steps[..self.steps()].iter().map(|step| step.length).collect();

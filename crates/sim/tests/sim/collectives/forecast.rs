@@ -19,6 +19,7 @@ fn switched(link_bytes_per_ms: usize) -> Hardware {
         link_bytes_per_ms,
         card_time: Duration::from_nanos(3_200),
         has_priorities: false,
+        has_one_queue: false,
         noise: Noise::default(),
     }
 }
