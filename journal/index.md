@@ -15,6 +15,7 @@
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
 - [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
