@@ -80,7 +80,8 @@ Since then it lost the slowing of small nodes, and batches became longer where a
 
 ## At full size (simulated)
 
-On 64x64 with 6 MiB a rank and no priorities, `shifted` gave 1,620 steps a second, and sent a whole batch in each step after the seventh. That is 82% of the link then, and 72% over so short a transpose. The release's stream gave 1,004 at 63%.
+On 64x64 with 6 MiB a rank and no priorities, `shifted` gave 1,620 steps a second, and sent a whole batch in each step after the seventh. That is 82% of the link then, and 72% over so short a transpose. In its first 30 ms the release's stream gave 898 at 61%, and 1,469 at 86% with priorities.
+Forced to stream, the patch gave 910 at 64%, and 1,401 at 73%. Alone, `shifted` fills 98.7% of the link.
 With one queue in the card, a draft gave 1,133 at 47%.
 
 ## The next step
