@@ -26,7 +26,28 @@ The judge is a function of figures that all ranks share, and reads no clock, so 
 - **Where all nodes share one kernel,** as in tests, a rank's wait for a core is not counted as computing.
 - **A pause is a gap of a second between heartbeats.** A rank cannot tell a pause inside a call from waiting for a peer.
 
+## Measured
+
+A forecast of 12 ranks on five hosts with the kernel's network, at 1 Gbit/s, with a commit every 800 steps of 3 ms. The model sleeps where it would compute. One run each, of a lightly optimised build on 16 cores.
+
+| Fault | Before | Back at full speed after | Steps repeated |
+|---|---|--:|--:|
+| A node computes three times as long | Never | 20.6 s | 2 |
+| A link has a tenth of its rate, with compression off | Never | 31.1 s | 2 |
+| A node pauses for 5 s of every 6 | Never | 36.1 s | 2 |
+
+With compression on, that link was rightly left alone: the model's data shrinks so well that the job was back at its pace by itself.
+SIGTERM to one node's launcher moved its ranks, and no death was reported. On a machine so crowded that commits were 17 s apart, it fell back to a recovery.
+
+## Wrong guesses
+
+- **The recorder's times only grow.** It scales its ticks anew at each reading, so a commit could panic on a negative difference.
+- **Taking a rank's wait for a core off its computing can only excuse a node.** It also took the others' to nothing, and a lead of 3 read as 16. Now only the suspect's figure is reduced.
+- **A flood is harmless to its sender.** A launcher heard the echo of its own SIGTERM, took it for another's, and gave up the drain.
+
 ## What stands in the way
 
 - A keeper that a move has left over exits. It cannot be a spare again, since the failure log only ever grows. So a move in vain costs a node's worth of spares, which is why they are bounded.
 - A move waits for a commit. A model that commits every ten minutes limps for up to twenty.
+- A model that has forgotten state, and would have ended right if left on its slow node, is refused after a move as after a fault.
+- Not measured: a run of ten minutes with a fault of another kind each minute, from which the share of time lost to one fault an hour would follow.

@@ -101,7 +101,8 @@ impl Survey {
     }
 
     fn lead(&self) -> f64 {
-        self.computing.most.div_duration_f64(self.computing.next).min(GREATEST_LEAD)
+        let Outlier { most, next, .. } = self.computing;
+        most.div_duration_f64(next.max(Duration::from_micros(1))).clamp(1.0, GREATEST_LEAD)
     }
 }
 
@@ -135,7 +136,7 @@ impl Judge {
         }
         let lost = self.lost_in(survey).filter(|lost| pauses.next < *lost / 2)?;
         if survey.lead() >= LEAD_GROWTH * self.usual(|it| it.lead)?
-            && computing.most - computing.next >= lost / 2
+            && computing.most.saturating_sub(computing.next) >= lost / 2
         {
             let complaint = format!("computes {:.1} times as long as any other", survey.lead());
             return case(computing.node, Ailment::Cores, lost, complaint);

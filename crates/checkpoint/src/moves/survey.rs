@@ -77,8 +77,9 @@ impl Meter {
         // Nodes that are parts of one machine wait for the same cores, so that is no fault of any one.
         let excused = if most[1] == !most[2] { self.starved } else { Duration::ZERO };
         let is_polling = self.polls > POLLS_IN_A_WAIT * self.calls;
-        let computing = if is_polling { Duration::ZERO } else { self.computing.saturating_sub(excused) };
-        let [computing, pauses] = outliers(comm, [computing, now.paused.saturating_sub(start.paused)])?;
+        let computing = if is_polling { Duration::ZERO } else { self.computing };
+        let own = [computing, now.paused.saturating_sub(start.paused)];
+        let [computing, pauses] = outliers(comm, [computing.saturating_sub(excused), own[1]], own)?;
         let calls = comm.allreduce_one(self.calls, Operation::Sum)?;
         Ok(Survey { time: Duration::from_micros(most[0]), calls, computing, pauses, link: None })
     }
@@ -123,11 +124,12 @@ fn lossy(losses: &[u64]) -> Option<(Node, String)> {
     Some((only((0..losses.len()).filter(has_most).collect())?, "loses packets".into()))
 }
 
-/// A node has as much as the rank of its that has most.
-fn outliers(comm: &Communicator, own: [Duration; 2]) -> Result<[Outlier; 2]> {
+/// A node has as much as the rank of its that has most. Only what a rank is `blamed` for can make its node the outlier, but
+/// that is held against all that the others have, so an excuse never adds to a lead.
+fn outliers(comm: &Communicator, blamed: [Duration; 2], own: [Duration; 2]) -> Result<[Outlier; 2]> {
     const NODE_BITS: u32 = 20;
     let (node, micros) = (own_node(comm), own.map(|it| it.as_micros() as u64));
-    let mut first = micros.map(|it| it << NODE_BITS | node as u64);
+    let mut first = blamed.map(|it| (it.as_micros() as u64) << NODE_BITS | node as u64);
     comm.allreduce(InPlace, &mut first, Operation::Max)?;
     let nodes = first.map(|it| it as Node % (1 << NODE_BITS));
     let mut next = [0, 1].map(|kind| if nodes[kind] == node { 0 } else { micros[kind] });
