@@ -22,3 +22,5 @@ The usual way to cut levels goes on until nothing is left, and so stores and tes
 The units are counted as integers, so a level holds 52 bits, with none kept back for carries. A block whose terms differ by more than 2^206, or that has an infinity, a NaN or a term below 2^-903, is added term by term.
 
 The allreduce has 568 bytes where a plain one has 8, which shows for short arrays. Sending only the digits in use would take a second allreduce, to agree on them.
+
+The bits were those of exact fractions on 1, 2, 3, 4, 7, 13, 33 and 70 ranks. `tests/run exact-sums`, which tries every number up to 70, and `bench/exact_sum.c`, which times the whole call, have not been run.

@@ -34,3 +34,13 @@ never calls `MPIX_Comm_revoke`: its source turns ULFM off for MPICH. The mechani
 Of 102 cases of the C tests, built with MPICH's header, 99 passed at the first run. One passes MPICH's handles on purpose. Two ran out of their 40 s on busy cores. One of these takes
 a huge array of requests one by one, and the adapter translates the whole array in each call.
 mpi4py's tests found one gap, `MPIX_C_FLOAT16`, which is now `MPI_REAL2`.
+
+Through `shoal mpich`, on the layout `2,1` of one machine, conda-forge's h5py 3.16 and PETSc 3.25, with hypre and MUMPS, gave right results. A paused node was an error after 7.2 and 7.3 s.
+A program built with MPICH 5.0.1's own `mpif.h` ran, and a C++ error handler could throw through the adapter.
+
+## Not yet shown
+
+- **The cost of a halo.** The aim is at most 5% more. No optimised build was ready to time, and a count of instructions on a draft was lost in the noise of start-up.
+- **The two wheels together,** with no switch. `tests/run prebuilt` tries that, and has not been run. mpi4py's wheel has run only through `shoal mpich`.
+- **valgrind on an optimised build.** The last release had one report, the padding of a socket filter, which is mended. A draft has two others: the unused sixth argument of rustix's `epoll_pwait`, and a branch in
+  `FailureDetector::silent`, probably on the payload of an empty `Option`. Whether those show depends on the code that the compiler makes.
