@@ -69,3 +69,18 @@ So a cold buffer is written as a ring is, round the cache if that is faster. Lon
 At 32 KiB the library is within 9% of the bare exchange, and `memmove` between cores is 42% of all samples. No design with two copies can gain much more.
 At 256 KiB and 1 MiB it takes 1.6 and 1.3 times as long as the bare one, which is 3 to 6% more than with swap buffers. The guard's sum is 6% of the samples, the copy out with its sum 25%, and the copy in 21%.
 Sending all of a long message inside `MPI_Isend` would spare the guard, but [lost](swap-buffers.md#the-roofline) in the bare exchange, and was not built.
+
+## Against the targets
+None holds. These are speeds over the best peer's, measured with the testbed on 32 quiet virtual cores: three sets, each a median of three runs. MPICH on UCX was not run.
+The peers' own times were up to twice those of earlier days, so the host was not idle.
+
+| Run | Target | Before, on another day | The three sets |
+|---|--:|--:|---|
+| 16 active ranks of 64: least of 8, 32 and 64 KiB | 1.1 | 0.24 to 0.29 | 0.91, 1.04, 0.93 |
+| The same, geometric mean | | | 0.95, 1.09, 0.99 |
+| 1x16, geometric mean | 1.5 | | 1.03, 0.99, 0.93 |
+| 1x16, 8 B | 1.0 | 0.7 | 0.89, 0.76, 0.67 |
+| 1x16, 512 B to 256 KiB | 1.0 | | 1.04 to 1.31 |
+| 1x16, 1 MiB | 1.0 | 0.71 | 0.68, 0.79, 0.68 |
+
+Halos were not timed on a node of 192. There only a test shows that four neighbours of 64 KiB keep their buffers.

@@ -48,6 +48,7 @@ So 2,500 cannot be had while every call is recorded and locked.
 ## Fortran
 A buffer was examined for sentinels twice, and each time the loader was asked for its library. Now a predefined datatype of the buffer's own numbers needs no further check of kinds, a scalar or a row needs no search for gaps,
 and an address among the program's own variables needs no loader. A cache of other addresses was rejected: a library may be loaded where the heap once was.
+The bindings' instructions for an exchange fell from 7,500 to at most 4,800, which was counted in a build without optimisation across crates. On 1x16 a Fortran halo of 8 B takes 3.3 to 3.9 us, beside 2.8 to 3.2 for a like one in C. No peer was timed from Fortran or Python.
 
 ## A put and flush
 A flush took the engine's lock three times and made a pass, to be sure that the window was intact and the process still a member. That evidence is now kept: a full flush that leaves nothing outstanding notes until when membership is sure.
@@ -59,3 +60,5 @@ A command wipes the note, and a failure sets the window's flag. Every 32nd flush
 | The same checks under one lock | 57 |
 | Open MPI | 35 |
 | Intel MPI | 102 |
+
+On quiet cores, in three sets, the note gave 32.5, 32.2 and 41.9 ns, against Open MPI's 22.9, 23.0 and 24.2. That is 0.58 to 0.71 of its speed, and the target is 0.9. A flush still has a fence, a reading of the coarse clock, and its share of every 32nd.
