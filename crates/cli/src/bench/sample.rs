@@ -110,7 +110,7 @@ mod tests {
             first.check().unwrap();
             second.output.clone_from(&first.output);
             assert!(second.check().is_err());
-            first.output[7] += 1.0;
+            first.output[7] = first.output[7].next_up();
             assert!(first.check().is_err());
         }
         drop(world);
