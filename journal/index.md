@@ -151,6 +151,7 @@
 - [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
+- [trial-of-mixed-faults](trial-of-mixed-faults.md): compression beside every kind of call, and faults during a move, where a lost recruit failed the job.
 - [long-runs](long-runs.md): the last runs of the known cases, half a million seeds, the trials of endurance and the fleet's faults, with every miss.
 - [loosened-checks](loosened-checks.md): the tests and promises that had been made less strict, and what became of each.
 - [ten-seconds](ten-seconds.md): how soon a fault is an error everywhere, on up to 1,000 nodes.
