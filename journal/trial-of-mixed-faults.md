@@ -14,8 +14,8 @@ The suite has [compression](compression.md) off, so it seldom meets batches, lon
 | Links | Four layouts of 5 to 8 ranks, at 0.3 to 2.5 Gbit/s |
 | Faults | Loss up to 3%, corrupt frames, resets, all three at once, or a pause and a cut |
 
-**No wrong byte and no hang** in 31 jobs on TCP and 18 on `ofi:tcp`, of about 4 s each. Compression was at work: one job received 275 MB by TCP for 565 MB checked, and with it off 507 for 578.
-The jobs with loss got through only 1 to 18 rounds. Whether corruption and resets reach libfabric's own connections was not checked.
+**No wrong byte and no hang** in 61 jobs on TCP and 18 on `ofi:tcp`, of about 4 s each, which checked 36 GiB. Compression was at work: one job received 275 MB by TCP for 565 MB checked, and with it off 507 for 578.
+The jobs with loss got through only 1 to 24 rounds. Whether corruption and resets reach libfabric's own connections was not checked.
 
 ## Faults in the middle of a move
 
