@@ -77,6 +77,7 @@
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
+- [trial-of-libfabric](trial-of-libfabric.md): a short independent trial found nothing.
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.

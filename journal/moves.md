@@ -37,12 +37,14 @@ A forecast of 12 ranks on five hosts with the kernel's network, at 1 Gbit/s, wit
 | A node pauses for 5 s of every 6 | Never | 36.1 s | 2 |
 
 With compression on, that link was rightly left alone: the model's data shrinks so well that the job was back at its pace by itself.
+In `tests/programs/limping.c shifts=3000`, where one node in turn has three times the work, ten minutes saw one move, which was undone.
 SIGTERM to one node's launcher moved its ranks, and no death was reported. On a machine so crowded that commits were 17 s apart, it fell back to a recovery.
 
 ## Wrong guesses
 
 - **The recorder's times only grow.** It scales its ticks anew at each reading, so a commit could panic on a negative difference.
 - **Taking a rank's wait for a core off its computing can only excuse a node.** It also took the others' to nothing, and a lead of 3 read as 16. Now only the suspect's figure is reduced.
+- **The next rebuild excuses whoever a move has lost.** It rebuilds the old communicator, so a recruit that died in the hand-over failed a right job in `MPI_Finalize`. A tester found that. A failed exchange now ends with a shrink.
 - **A flood is harmless to its sender.** A launcher heard the echo of its own SIGTERM, took it for another's, and gave up the drain.
 
 ## What stands in the way

@@ -129,12 +129,23 @@ impl<'job> Keeper<'job> {
         let prospect = self.post.during(None, || prepare(&all, part, hooks).inspect_err(|_| all.revoke()));
         let (failures, loss) =
             self.post.during(None, || Voter { comm: &all, hooks }.any(prospect.is_err().into()))?;
-        let Prospect { comm, farewell, entries } = match (prospect, loss) {
-            (Ok(prospect), None) if failures == 0 => prospect,
-            (_, Some(loss)) => return Ok(Err(loss.to_string())),
-            (Err(error), _) => return Ok(Err(error.to_string())),
-            _ => return Ok(Err("another keeper could not do its part".into())),
+        let outcome = match (prospect, loss) {
+            (Ok(prospect), None) if failures == 0 => Ok(prospect),
+            (_, Some(loss)) => Err(loss.to_string()),
+            (Err(error), _) => Err(error.to_string()),
+            _ => Err("another keeper could not do its part".into()),
         };
+        let Prospect { comm, farewell, entries } = match outcome {
+            Ok(prospect) => prospect,
+            Err(why) => {
+                // Only a recovery excuses a lost recruit, which is in no other communicator. If this fails, so does the rebuild.
+                let _ = self.post.during(None, || gather_again(&all, hooks));
+                return Ok(Err(why));
+            }
+        };
+        if comm.is_none() {
+            self.comm.set_working(false);
+        }
         self.close_way_back();
         let has_arrived = entries.is_some();
         if (has_arrived || comm.is_none())
@@ -156,7 +167,6 @@ impl<'job> Keeper<'job> {
 
     /// For a keeper whose `rank` has moved away. It returns only if that has come back.
     fn wait_in_reserve(&mut self, made: Move<'job>, rank: Rank) {
-        self.comm.set_working(false);
         self.cause = None;
         while !made.all.is_revoked() {
             if made.farewell.is_revoked()
@@ -178,9 +188,16 @@ impl<'job> Keeper<'job> {
         }
     }
 
-    /// Lets the keepers in reserve end.
+    /// Lets the keepers in reserve end, and excuses any that has died before it could say that it has no rank.
     pub fn close_way_back(&mut self) {
         word(Word::HasWayBack).store(0, Relaxed);
+        // A keeper that has a rank must not be excused so.
+        if let Some(last) = &self.last_move
+            && let lost = last.all.failed().len()
+            && self.comm.failed().is_empty()
+        {
+            last.all.acknowledge(lost);
+        }
         if let Some(last) = self.last_move.as_mut().filter(|it| it.is_open) {
             last.is_open = false;
             last.farewell.revoke();
@@ -196,7 +213,7 @@ fn blame_new_place(reason: Reason) -> Reason {
     }
 }
 
-/// The survivors of a move that is to be undone.
+/// The survivors of a move that has failed, or is to be undone.
 fn gather_again<'job>(all: &Communicator<'job>, hooks: Hooks) -> shoal::Result<Communicator<'job>> {
     Voter { comm: all, hooks }.through_outages(|| all.shrink())
 }

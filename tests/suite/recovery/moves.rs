@@ -173,6 +173,37 @@ fn a_loss_in_the_middle_of_a_move_loses_no_checkpoint() {
 }
 
 #[test]
+fn a_recruit_that_is_lost_in_the_hand_over_does_not_fail_the_job() {
+    let site = Site::new();
+    // The copies take over a second, so the fault mostly hits them. At any other moment the job must succeed too.
+    let job =
+        limping(&site, 6, "state=5000000").options("--bandwidth 100mbit").layout("3x2").start(UNDER_WAY);
+    let model = latest(&job, 2).pids[0];
+    let mut drain = drain_command(&job, "node1").spawn().unwrap();
+    job.await_printed("the end of a pass", |_| !fs::exists(format!("/proc/{model}")).unwrap());
+    sleep(Duration::from_millis(300));
+    signal(&[process_numbered(&job, 7)], Signal::KILL);
+    drain.wait().unwrap();
+    finish(&site, job);
+}
+
+/// The keeper that the launcher of `job` has started under this number.
+fn process_numbered(job: &Running, number: usize) -> Pid {
+    let (mut unseen, mark) = (vec![job.pid().to_string()], format!("\0PMI_RANK={number}\0"));
+    while let Some(pid) = unseen.pop() {
+        let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+        if format!("\0{}", String::from_utf8_lossy(&environment)).contains(&mark) {
+            return Pid::from_raw(pid.parse().unwrap()).unwrap();
+        }
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            unseen.extend(children.split_whitespace().map(String::from));
+        }
+    }
+    panic!("the job has no process {number}:\n{}", job.printed())
+}
+
+#[test]
 #[ignore = "a trial of tests/run"]
 fn losses_at_every_moment_of_a_move_lose_no_checkpoint() {
     for delay_ms in (0..30).map(|turn| turn * turn / 2 + turn) {

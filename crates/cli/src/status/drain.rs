@@ -28,11 +28,19 @@ pub fn drain(Options { node, pid }: &Options) -> Result<u8> {
     let [job] = &jobs[..] else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
-    if Drainer::begin(job, node, Duration::MAX)?.await_end(|| true) {
-        print::line(&format!("The job has left {node}."))?;
+    let mut drainer = Drainer::begin(job, node, Duration::MAX)?;
+    if drainer.await_end(|| true) {
+        print::line(&match drainer.has_idle_spares {
+            true => {
+                format!("{node} has no ranks, but the job may still take its idle spares until you end them.")
+            }
+            false => format!("The job has left {node}."),
+        })?;
         return Ok(0);
     }
-    eprintln!("shoal: the job still has ranks on {node}: it has left its loop, or has given the move up");
+    eprintln!(
+        "shoal: the job still has ranks on {node}: it has run out of spares, has left its loop, or has given the move up"
+    );
     Ok(1)
 }
 
