@@ -10,7 +10,7 @@
 | **Widen the probe that already proved waits on finalized peers** | Chosen. It is a proof, and sends nothing until a process has been idle for 20 s |
 
 - **Collectives need no accounting.** No rank leaves one before all have entered. So the rank that is absent begins the probe, and names the call. A cycle through two collectives and messages as well is not found.
-- **Only the lowest rank of a cycle of messages begins.** Otherwise every rank that waits for rank 0's output would query it.
+- **Only the lowest rank of a cycle of messages begins.** Otherwise every rank that waits for rank 0's output would query it. It does not if it receives from any rank: an idle server then opened a channel to each.
 - **Threads make it a guess,** so that only warns. A Rust program declares no level of threads, and the thread of a file's nonblocking calls is not the program's: both count as threads.
 
 ## Late packets were taken for lost ones

@@ -42,12 +42,14 @@ struct Impasse {
     /// A message could come from any of over [`SURVEYED_PEERS`] ranks. The process then takes part only in
     /// its own deadlock probes.
     is_wide: bool,
+    has_wildcard: bool,
 }
 
 impl Impasse {
     /// Lists at most `most` of the peers that could match a request. Returns whether there are any.
     fn add<F: Fabric>(&mut self, comm: &Comm<F>, counterpart: Counterpart, most: usize) -> bool {
         let peers = comm.live_peers(counterpart, most);
+        self.has_wildcard |= matches!(counterpart, Counterpart::Sender(None));
         self.is_wide |= peers.len() > SURVEYED_PEERS;
         self.live_peers.extend(peers.iter().map(|&peer| comm.peer_table.group.process(peer)));
         !peers.is_empty()
@@ -97,9 +99,11 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// `None` if this process need begin no probe. Of those that wait for each other's messages, the lowest does.
+    /// A receive from any rank is how a server idles, and its probe would open a channel to every rank.
     fn clues(&self, impasse: &Impasse, is_suspicious: bool) -> Option<Clues> {
         let missed = self.kept_waiting().map(|(call, _)| call);
-        let is_lowest = impasse.live_peers.first().is_none_or(|&peer| peer > self.worker.config.me);
+        let is_lowest = !impasse.has_wildcard
+            && impasse.live_peers.first().is_none_or(|&peer| peer > self.worker.config.me);
         match impasse.collectives[..] {
             [] if impasse.orphan.is_some() || is_suspicious && (is_lowest || missed.is_some()) => {
                 Some(Clues { missed, awaited: None, is_final: impasse.orphan.is_none() })

@@ -327,7 +327,9 @@ fn a_transpose_goes_round_damage_between_two_nodes_that_are_both_late() {
 /// Each rank waits for one on each of the next nodes, so the job has nothing to send.
 fn only_wait_on_links_of_500_kbit(nodes: usize, each: usize, peers: usize) {
     let weather = Some(Weather { packets_per_second: 1e6, queue: Duration::from_millis(500), loss: 0.0 });
-    let hardware = Hardware { link_bytes_per_second: 62_500.0, weather, ..Hardware::default() };
+    let mut hardware = Hardware { link_bytes_per_second: 62_500.0, weather, ..Hardware::default() };
+    // Unless another thread might yet send, this is a deadlock, and rightly fails.
+    hardware.habits.has_other_callers = true;
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&vec![each; nodes]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
         let world = caller.world().await;
