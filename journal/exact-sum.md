@@ -23,4 +23,17 @@ The units are counted as integers, so a level holds 52 bits, with none kept back
 
 The allreduce has 568 bytes where a plain one has 8, which shows for short arrays. Sending only the digits in use would take a second allreduce, to agree on them.
 
-The bits were those of exact fractions on 1, 2, 3, 4, 7, 13, 33 and 70 ranks. `tests/run exact-sums`, which tries every number up to 70, and `bench/exact_sum.c`, which times the whole call, have not been run.
+The bits were those of exact fractions on 1, 2, 3, 4, 7, 13, 33 and 70 ranks. `tests/run exact-sums`, which tries every number up to 70, has not been run.
+
+## The whole call
+
+The aim is at most twice a plain loop with its allreduce, for 100,000 terms a rank. These are `bench/exact_sum.c`'s times in us, plain then exact, in a release build.
+Each is the best of 15 rounds in turn, on a machine with a load of about 400 on 32 cores.
+
+| Terms within | 1 rank | 2 ranks | 2 ranks, again | 2 emulated nodes | Exact over plain |
+|---|--:|--:|--:|--:|--:|
+| 2^10 | 92, 63 | 94, 73 | 186, 133 | 107, 87 | 0.69 to 0.82 |
+| 2^100 | 91, 75 | 92, 78 | 186, 157 | 107, 105 | 0.83 to 0.98 |
+| 2^1000 | 91, 702 | 93, 443 | 94, 454 | 107, 530 | 4.8 to 7.7 |
+
+So the aim is met by the levels, and missed where a block goes term by term. With spreads of up to 2^100, 100 terms cost 1.2 to 2.5 times a plain sum, and 10 million 1.1 to 1.8 times.

@@ -114,6 +114,7 @@
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
+- [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.

@@ -38,9 +38,24 @@ mpi4py's tests found one gap, `MPIX_C_FLOAT16`, which is now `MPI_REAL2`.
 Through `shoal mpich`, on the layout `2,1` of one machine, conda-forge's h5py 3.16 and PETSc 3.25, with hypre and MUMPS, gave right results. A paused node was an error after 7.2 and 7.3 s.
 A program built with MPICH 5.0.1's own `mpif.h` ran, and a C++ error handler could throw through the adapter.
 
+## The cost of a halo
+
+The aim is at most 5% more. callgrind counted 2,000 exchanges in a release build, each of four `MPI_Irecv`, four `MPI_Isend` and an `MPI_Waitall` with statuses. One rank exchanged with itself, so that no waiting is counted.
+
+| Each message | Instructions for an exchange | Through `shoal mpich` | More |
+|---|--:|--:|--:|
+| 8 bytes | 6,315 | 7,717 | 22% |
+| 1 KiB | 6,819 | 8,232 | 21% |
+| 16 KiB | 75,019 | 76,701 | 2.2% |
+
+So the aim is missed for short messages. The last row flatters it, since callgrind may count a string copy byte by byte.
+The adapter's own code takes about 1,600 instructions: 77 for each send or receive, and 970 for the wait, which fills, compares and translates eight requests and eight statuses. That is the place to begin.
+Times for two ranks, at a load of 440 on 32 cores, were too noisy to judge. The best of five runs took 1.95 and 2.07 us for 8 bytes, and 10.3 and 10.5 us for 16 KiB.
+
+## valgrind
+
+A release build is [not clean](trial-of-sites.md#valgrind).
+
 ## Not yet shown
 
-- **The cost of a halo.** The aim is at most 5% more. No optimised build was ready to time, and a count of instructions on a draft was lost in the noise of start-up.
-- **The two wheels together,** with no switch. `tests/run prebuilt` tries that, and has not been run. mpi4py's wheel has run only through `shoal mpich`.
-- **valgrind on an optimised build.** The last release had one report, the padding of a socket filter, which is mended. A draft has two others: the unused sixth argument of rustix's `epoll_pwait`, and a branch in
-  `FailureDetector::silent`, probably on the payload of an empty `Option`. Whether those show depends on the code that the compiler makes.
+The two wheels together, with no switch. `tests/run prebuilt` tries that, and has not been run. mpi4py's wheel has run only through `shoal mpich`.

@@ -29,12 +29,26 @@ The first sample, of 960 cells of the two modules with flang 19, had 890 right a
 | Cells | Cause | What was done |
 |---|---|---|
 | A vector subscript in a receive | flang passes a copy, and says nothing. `asynchronous` makes gfortran refuse it, but not flang | Written buffers are `intent(inout)`, so it does not compile. The cost is that an `intent(in)` array at a broadcast's root does not either. The result of a reduce or a gather is left out, since ranks that are not the root often pass `0` |
-| A vector subscript in a persistent send, or in `MPI_Get_address` | The same copy | Open, and documented. `intent(inout)` there would refuse every `intent(in)` array in an `MPI_Isend` |
-| `-fdefault-real-8` under CMake | CMake asks `mpifort` for its flags once, and never shows it the project's | Most such calls are refused by their buffers. `MPI_Type_size`, `MPI_Get_count` and a count that happens to fill the buffer are wrong, as with gfortran without the plug-in. Open, and documented with its remedy |
+| A vector subscript in a persistent send, or in `MPI_Get_address` | The same copy | Not promised, since [its descriptor is that of any array](trial-of-sites.md#cells-that-stay-wrong). `intent(inout)` there would refuse every `intent(in)` array in an `MPI_Isend` |
+| `-fdefault-real-8` under CMake | CMake asks `mpifort` for its flags once, and never shows it the project's | Most such calls are refused by their buffers. `MPI_Type_size`, `MPI_Get_count` and a count that happens to fill the buffer are wrong, as with gfortran without the plug-in. Not promised, and documented with its remedy |
 | A `class(cell)` array whose elements are of an extended type | The cell means the elements without the added part, and the descriptor rightly has them whole | The cell is left out for these compilers |
 | `%VAL`, `%REF`, a dummy `type(*) :: x(*)`, and dummies of assumed rank | Not standard, or "not yet implemented" in flang 19 | They do not compile |
 
 `mpif.h` has no interfaces with these compilers, as with any other MPI. Interfaces in standard Fortran do not fit its rule of one line of 66 columns for each statement.
+
+## Units in the resilient loop
+
+A commit flushed only gfortran's units, and only those were put back in place after a recovery. [A trial](trial-of-sites.md) showed that a model built with flang then lost 100 of its 200 records, with status 0.
+
+| Way | Verdict |
+|---|---|
+| Call flang's runtime, as is done for gfortran's | It is linked statically, its call for all units has a C++ name, and the next compiler would lose records again |
+| Have the modules' code give the library a function as it loads | Every program would need the runtime's I/O, and the function could be unloaded |
+| Stand before `MPIX_Run_resilient` and `MPIX_Checkpoint_commit`, in standard Fortran | Chosen. `units.f90` is a member of the archive that only a resilient program links |
+
+A commit asks about each unit from -4096 to 9999, and flushes those that can write. With flang 19 the best of 200 empty commits went from 0.38 to 0.87 ms, on busy cores.
+Standard Fortran cannot seek in a sequential unit, so the loop refuses a file that is open for writing as it begins. That includes input which was opened without `action='read'`.
+A loop or a commit that is called from C passes these checks by.
 
 ## Not tried
 

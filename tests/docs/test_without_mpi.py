@@ -16,7 +16,12 @@ WRONG_IN_GFORTRAN_12 = {
     "component_associate.f90": "1 7 2",
     "component_transfer.f90": "1 7 2 8 3 9",
 }
-WRONG_ANYWHERE = {"wrong_kind.f90": "F F", "kept_section.f90": "a copy", "stolen_descriptor.c": "the pipe got: line"}
+WRONG_ANYWHERE = {
+    "wrong_kind.f90": "F F",
+    "kept_section.f90": "a copy",
+    "kept_vector.f90": "a copy 0 0 0",
+    "stolen_descriptor.c": "the pipe got: line",
+}
 LOSE_THEIR_LOG = "abort.f90", "starved_writer.c", "interrupted_stream.c"
 
 

@@ -80,7 +80,8 @@ def outcome(cell: Cell, source: str, words: Command) -> tuple[str, str]:
         return "wrong", ""
     if run.returncode == 0 and run.stdout == "right\n":
         return "right", ""
-    if ("internal compiler error" in run.stderr and cell.crashes_gfortran()) or "not yet implemented" in run.stderr:
+    is_beyond_compiler = not IS_GFORTRAN and "not yet implemented" in run.stderr
+    if is_beyond_compiler or ("internal compiler error" in run.stderr and cell.crashes_gfortran()):
         return "uncompiled", ""
     refusal = re.search(f"({'|'.join(REFUSALS)}).*", run.stderr, re.MULTILINE)
     return ("refused", refusal[0]) if refusal and run.returncode != 0 else ("crashed", " ".join(run.stderr.split())[:200])

@@ -127,6 +127,7 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
         rm "$PREFIX"/include/*.mod
         mpifort -std=f2018 "$PROJECT/count.f90" -o direct
         mpifort "$PROJECT/../fortran/check.f90" "$PROJECT/../fortran/f08.f90" -o f08
+        mpifort "$PROJECT/../fortran/other_units.f90" -o units
         FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
         nm direct | grep -q mpi_allreduce_f08ts_cfi
         test "$(ls cache/shoal | wc -l)" = 1
@@ -135,6 +136,9 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
     tree.assert_runs("direct");
     tree.assert_runs("in-fortran");
     assert_eq!(tree.shell("mpiexec -n 3 ./f08").matches("passed").count(), 3);
+    assert_eq!(tree.shell("mpiexec -n 1 ./units"), "passed\n");
+    let refusal = tree.shell("if mpiexec -n 1 ./units early 2>&1; then exit 1; fi");
+    assert!(refusal.contains("the file early is open for writing as the resilient loop begins"), "{refusal}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ const COMMON: &str = include_str!("common.f90");
 const GFORTRANS_SYNC_REG: &str = "!GCC$ ATTRIBUTES NO_ARG_CHECK :: buf\n    type(*), target :: buf(*)";
 const STANDARD_SYNC_REG: &str = "type(*), target, asynchronous :: buf(..)";
 const SAMPLES: &str = include_str!("samples.f90");
+const UNITS: &str = include_str!("units.f90");
 const LAST_COLUMN: usize = 132;
 
 /// Which compilers a source is for.
@@ -58,7 +59,7 @@ pub fn modules(table: &Table, language: Language) -> String {
     }
     // `mpifort` links the code of all but the last two modules, whose blocks would then be in every program.
     let extensions: Vec<String> = lines.extract_if(.., |it| it.contains("_ext\nuse ")).collect();
-    lines.extend([SAMPLES.to_owned(), "! The extensions".to_owned()]);
+    lines.extend([SAMPLES.to_owned(), UNITS.to_owned(), "! The extensions".to_owned()]);
     [lines, extensions].concat().join("\n").lines().map(fold).collect()
 }
 
