@@ -83,6 +83,14 @@ fn ranks_get_the_scripts_variables_folder_words_and_input() {
 }
 
 #[test]
+fn lines_from_several_nodes_stay_whole() {
+    let script =
+        "mpiexec -ppn 1 seq 300000 > all && for node in a b c; do seq 300000; done | sort > expected &&
+        sort all | cmp - expected && echo same";
+    prints("pbs_tmrsh", script, "same");
+}
+
+#[test]
 fn a_signal_reaches_every_node() {
     let rank = "sh -c 'trap \"echo saved; exit\" USR1; touch ready$PMI_RANK; while :; do sleep 0.1; done'";
     let script = format!(

@@ -21,6 +21,7 @@ use shoal_os::process::with_signals_blocked;
 use super::{Instruction, Order, Report, SECRET_FILE};
 use crate::launch::limits::{CALL_TIMEOUT, READ_BYTES, TICK};
 use crate::launch::machines::channel::{self, Channel, Half};
+use crate::launch::proxy::lines::Unfinished;
 use crate::launch::supervisor::EXCUSED_NODES;
 use crate::launch::wire::{Ending, Stream};
 
@@ -151,12 +152,16 @@ fn is_stopped(launcher: Pid) -> bool {
     crate::launch::family::Process::find(launcher).is_some_and(|it| it.is_stopped)
 }
 
+/// Sends whole lines, since the head prints other machines' between them.
 fn forward(mut pipe: impl Read + Send + 'static, stream: Stream, reports: SyncSender<Report>) {
     thread::spawn(move || {
-        let mut chunk = vec![0; READ_BYTES];
+        let (mut chunk, mut unfinished) = (vec![0; READ_BYTES], Unfinished::default());
         while let Ok(bytes @ 1..) = pipe.read(&mut chunk) {
-            let _ = reports.send(Report::Output(stream, chunk[..bytes].to_vec()));
+            if let Some(lines) = unfinished.add(&chunk[..bytes]) {
+                let _ = reports.send(Report::Output(stream, lines));
+            }
         }
+        let _ = reports.send(Report::Output(stream, unfinished.take()));
     });
 }
 
