@@ -50,6 +50,37 @@ The limit of a step is the larger of two. A machine's halos are 1 MiB, which tak
 The machines mostly waited, for the slowest, and that one was busy with wake-ups. So the work to do is fewer wake-ups and fewer packets for each step and each slab, and moving a job off a machine that limps.
 None of this tells how fast 512 nodes with a core for each rank would be: [the forecast](forecast.md) does.
 
-## After the work on waits, packets and batches
+## At 0fc84b40, after the work on waits, packets and batches
 
 **Question.** Do fewer wake-ups and packets show at full size, and how long is a leg? The same cluster answers that. So that a starved machine cannot end the run again, it has `SHOAL_TIMEOUTS=off`.
+Other machines of the same kind were lent. The leg has 200 steps, and was exact. The run was ended early in the lone transpose that follows it.
+
+**A leg took 385 s, which is 2.5 times the limit, and the changes hardly show.** Bare TCP needs 150 s for the transpose, and the halos add 5. The computing, 6 s on the worst machine, could hide in that.
+A step alone took 23 times its limit on average, and one beside the transpose three times as long again.
+
+| 256 machines | Start-up | 50 steps alone | The leg's transpose | The whole leg | Bare TCP |
+|---|--:|--:|--:|--:|--:|
+| It took, s; the limit | 5.6 | 34.3; 1.5 | 378; 150 | 385; 155 | 150 |
+| Half, 90% and all of the machines had finished, s | 3.5, 3.7, 5.6 | 33.7, 33.8, 34.3 | 376.0, 376.7, 377.7 | 385.0, 385.1, 385.5 | 96, 142, 150 |
+| The long tail, s | 1.9 | 0.5 | 1.0 | 0.4 | 8 |
+| Cores up to the 90%: in programs; in the kernel | 4%; 21% | 13%; 18% | 28%; 37% | 27%; 37% | 2%; 12% |
+| Of all the cores' time, in the tunnel and other processes outside the job | 4% | 6% | 12% | 12% | 12% |
+| Cores idle; waiting for a disk; taken by the host | 68%; 0%; 8% | 58%; 0%; 11% | 26%; 0%; 9% | 27%; 0%; 9% | 77%; 0%; 9% |
+| Taken by the host: from the median machine, and the worst | 3%, 58% | 5%, 66% | 6%, 55% | 6%, 54% | 4%, 58% |
+| A machine sent, Mbit/s; packets a second | 1; 107 | 13; 968 | 147; 2,198 | 144; 2,173 | 365; 1,454 |
+| A rank's seconds: computing, halos, allreduce, testing the transpose | | 0.065, 3.6, 30 | 0.13, 28, 344, 3.2 | 0.14, 29, 353, 3.2 | |
+| Of those, on a core | | 0.015, 0.034, 0.12 | 0.045, 0.35, 4.3, 0.017 | 0.050, 0.36, 4.3, 0.017 | |
+| The last tenth's cores: idle; taken by the host | 48%; 30% | 33%; 40% | 23%; 14% | 23%; 17% | 76%; 12% |
+
+| Steps | How many | Typical | Slowest 1% | The wait of the rank that came last | Steps whose last rank was on one of 25 machines |
+|---|--:|--:|--:|--:|--:|
+| With no transpose in flight | 62 | 571 ms | 1,304 ms | 26 ms | 79% |
+| Beside one | 188 | 1,681 ms | 7,122 ms | 163 ms | 80% |
+
+Shoal also announced 219 detours, and the end of each.
+
+### What stands in the way
+
+- **Processor time for each byte.** The job used 52% of all cores, apart from the tunnel, to send 147 Mbit/s, and bare TCP about 2% to send 365. A machine that has lost half of its cores has no more than that to give, and all go at its pace.
+  A rank spent 4.3 s on a core inside its allreduces, where it also works on the transpose. Copying its 48 MiB twice should take under 0.1 s (calculated). No profile was taken there, so the split between waking and working is not known. That is the next measurement.
+- **Wake-ups in a step.** A step alone still costs a rank 3.3 ms on a core, for 0.3 of computing. The work on waits was for ranks that have a core each, and these have a thirty-second.
