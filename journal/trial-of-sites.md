@@ -15,6 +15,7 @@ A resilient model wrote a record in each of 200 steps, and committed in every te
 | The same, with `FLUSH` | Only records 1 to 100 were left | Refused |
 
 The manual said that a commit does not flush such units, but flushing did not help in the last row. [The mend](other-compilers.md#units-in-the-resilient-loop) is in standard Fortran.
+After the mend, the first row was also right when CMake built it, and when the writer's node was killed and a spare took over.
 With gfortran the first three were right. The last had five records twice, as it may when a model appends.
 
 ## Cells that stay wrong
@@ -32,7 +33,7 @@ So they are listed as not promised. The compiler can tell the first: `flang -ped
 ## mpi4py's binary wheel after a death
 
 On the layout `2,1`, through `shoal mpich`, the lone rank killed itself. `Agree` and `Shrink` raised `MPIX_ERR_PROC_FAILED` on both survivors at once, as the first call or after a failed barrier. So did waits for `Iagree` and `Ishrink`.
-`Revoke` raised `NotImplementedError`. Nothing hung. `Get_failed` gave an empty group and `Ack_failed` 0, since the wheel answers those itself and never asks the library.
+`Revoke` raised `NotImplementedError`. Nothing hung, and with that rank stopped instead, `Agree` and `Shrink` raised after 7.5 s. `Get_failed` gave an empty group and `Ack_failed` 0, since the wheel answers those itself and never asks the library.
 
 ## valgrind
 
@@ -58,4 +59,4 @@ The agent had passed on whatever one read gave, and now sends whole lines. The f
 
 ## Not tried
 
-Intel's and Cray's compilers, a lost node or a resumed job under flang, a paused rank under the binary wheel, the two wheels together, the recipes, and times on a quiet machine.
+Intel's and Cray's compilers, a resumed job under flang, the two wheels together, the recipes, and times on a quiet machine.
