@@ -78,6 +78,7 @@
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 - [keeper](keeper.md): a parent holds the checkpoints, and starts the model again.
+- [trial-of-libfabric](trial-of-libfabric.md): a short independent trial found nothing.
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
@@ -114,6 +115,7 @@
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
+- [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
