@@ -34,6 +34,9 @@ static int pass(void *way) {
         if (getenv("OBEY"))
             exit(atoi(getenv("OBEY")));
     } else if (strcmp(way, "all") == 0) {
+        /* Or the others might recover from the first death, and end this process before it has caused the rest. */
+        for (int keeper = 0; keeper < 3; keeper++)
+            kill(keepers[keeper], SIGSTOP);
         kill(keepers[0], SIGKILL);
         kill(keepers[2], SIGKILL);
     } else if (strcmp(way, "silence") == 0) {
