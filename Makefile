@@ -21,6 +21,8 @@ CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 GFORTRAN ?= gfortran
 # A profile of Cargo.toml. `make test BUILD_PROFILE=draft` tests a draft.
 BUILD_PROFILE ?= release
+# Cargo gives these to a test, and ring's build script watches them, so a test's `make` would build the release again.
+unexport CARGO_MANIFEST_DIR CARGO_MANIFEST_LINKS CARGO_PKG_NAME OUT_DIR $(addprefix CARGO_PKG_VERSION_,MAJOR MINOR PATCH PRE)
 
 STAGE := build/prefix
 TARGET := $(or $(CARGO_TARGET_DIR),target)
