@@ -29,6 +29,10 @@ The sizes that were raised (7,000, 4,097 and 8,192 bytes) keep their tests on th
 - The simulator asserts that a payload does not change before its release. A guarded message that goes with its RTS is exempt, even if its program leaves it alone. So that assertion would miss a late release of such a frame. The trials with unmapped buffers above found none.
 - No seed now shows [the oracle's gap](bugs/oracle-misses-a-late-relay.md).
 
+## What the new cipher crate broke
+The full tests found one fault outside the messages. The build script of `ring` watches variables that Cargo sets for a test, such as `CARGO_MANIFEST_DIR`.
+So the README's `make install`, run by a test, built the whole release again and ran out of time. The Makefile now keeps those variables from Cargo.
+
 ## Not tried
 - Datagrams that are reordered or doubled by a real network: this kernel has no `netem`.
 - Real machines, RDMA hardware, and jobs large enough for the reserve of credit to run short.
