@@ -13,6 +13,7 @@
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
+- [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
