@@ -233,6 +233,10 @@ pub trait Link {
     fn send_datagram(&mut self, _beside: &mut Self::Stream, _peer: Process, _datagram: &[u8]) -> bool {
         false
     }
+    /// Like [`send_datagram`](Self::send_datagram), to a process of any node, to which there need be no stream.
+    fn send_datagram_to(&mut self, _peer: Process, _datagram: &[u8]) -> bool {
+        false
+    }
     /// Reads a datagram that anybody may have sent, and returns its length.
     fn read_datagram(&mut self, _room: &mut [u8]) -> Option<usize> {
         None

@@ -66,7 +66,7 @@ pub struct Descriptors {
 impl RealFabric {
     /// `segment` is the node's one file of shared memory, which must have been empty when the job began.
     pub fn new(
-        network: Box<dyn Network>,
+        mut network: Box<dyn Network>,
         heartbeat: HeartbeatThread,
         node_memory: OwnedFd,
         me: Process,
@@ -77,6 +77,9 @@ impl RealFabric {
         let node = Node::new(node_memory, me, directory, secret, single_copy)?;
         let local = node.local(me).expect("a process is on its own node");
         node.node_memory().detach_for_the_dead(local, heartbeat.watch_for_ends());
+        if directory.nodes().len() > 1 {
+            network.share_desks(node.node_memory().desks());
+        }
         let slot = node.node_memory().slot(local);
         Ok(Self {
             recorder: Recorder::new(slot, me),
@@ -155,7 +158,8 @@ impl RealFabric {
     }
 
     /// Asks for the doorbell to be rung. The caller must then look for work once more before it sleeps.
-    pub fn announce_sleep(&self, awaited: &[Process]) {
+    pub fn announce_sleep(&mut self, awaited: &[Process]) {
+        self.network.close_desk();
         self.node.announce_sleep(awaited);
     }
 
@@ -660,6 +664,14 @@ impl Transport<Region> for RealFabric {
     #[inline]
     fn cut_burst_short(&mut self) {
         self.node.cut_burst_short();
+    }
+
+    fn begin_bundle(&mut self, call: u32) {
+        self.network.begin_bundle(call);
+    }
+
+    fn end_bundle(&mut self) {
+        self.network.end_bundle();
     }
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {

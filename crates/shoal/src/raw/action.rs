@@ -295,7 +295,7 @@ fn start_exchange(
         }
     }
     let leg = |Transfer { peer, label, region }| Subtask { peer, label, buffer: whole(region) };
-    let [sends, receives] = [sends, receives].map(|transfers| transfers.into_iter().map(leg).collect());
+    let [sends, receives] = [sends, receives].map(|transfers| transfers.into_iter().map(leg));
     engine.exchange(comm, trade as u8, sends, receives, guarding)
 }
 

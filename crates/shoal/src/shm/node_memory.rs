@@ -1,8 +1,8 @@
 //! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | the pool | staging | segment | ...
-//! |                 head                  |                           body                                          |
+//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | desks | the pool | staging | segment | ...
+//! |                 head                  |                           body                                                  |
 //! ```
 //! A dense node also has [shared rings](super::shared_ring), and keeps those of the pairs only as a reserve.
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use rustix::fs::fstat;
 use shoal_os::{Lines, Region};
+use shoal_transport::net::DESK_BYTES;
 
 use super::limits::{
     ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, LARGEST_SHARED_RING_BYTES, LEAST_POOL_BYTES,
@@ -135,8 +136,8 @@ impl NodeMemory {
         let rings = Rings::new(locals);
         let field_bytes = (rings.pairs + rings.shared).div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
-        let pool_offset = (control_blocks_bytes + locals * rings.bytes()).next_multiple_of(PAGE_BYTES);
-        let body_bytes = pool_offset + rings.pool_bytes(locals);
+        let desks_offset = (control_blocks_bytes + locals * rings.bytes()).next_multiple_of(PAGE_BYTES);
+        let body_bytes = desks_offset + desks_bytes(locals) + rings.pool_bytes(locals);
         let store = Store::open(file, locals, slot_offset(locals), body_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
         Ok(Self {
@@ -249,6 +250,13 @@ impl NodeMemory {
         self.body.region().slice(self.body.region().len() - bytes, bytes)
     }
 
+    /// The memory through which the processes pass each other datagrams, which comes before the pool.
+    pub fn desks(&self) -> Region {
+        let (end, bytes) =
+            (self.body.region().len() - self.rings.pool_bytes(self.locals), desks_bytes(self.locals));
+        self.body.region().slice(end - bytes, bytes)
+    }
+
     pub fn staging_pool(&self) -> StagingPool {
         StagingPool::new(self.store.clone())
     }
@@ -282,6 +290,10 @@ impl NodeMemory {
     pub fn offspring(&self, process: Local) -> io::Result<shoal_program::offspring::Offspring<'_>> {
         self.store.offspring(process)
     }
+}
+
+fn desks_bytes(locals: usize) -> usize {
+    (locals * DESK_BYTES).next_multiple_of(PAGE_BYTES)
 }
 
 fn slot_offset(owner: Local) -> usize {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use shoal_os::Region;
+use shoal_transport::channel::DESK_BYTES;
 use shoal_transport::channel::deframer::Pool;
 use shoal_transport::channel::limits::Caps;
 use shoal_transport::directory::{Directory, Listing, Node, SECRET_BYTES, Secret, Vacancies};
@@ -24,14 +25,34 @@ thread_local! {
 pub type Channels = shoal_transport::channel::Channels<Kernel, Kernel>;
 
 pub fn open(me: Process, world: &Rc<RefCell<World>>) -> Channels {
-    let directory = {
+    let (directory, desks) = {
         let world = world.borrow();
-        world.directories[world.hosts[me].node].clone()
+        let node = world.hosts[me].node;
+        (world.directories[node].clone(), world.desks[node].clone())
     };
     let caps = Caps::within(None, directory.size(), directory.nodes().len());
     let (kernel, secret) = (Kernel { me, world: world.clone() }, Secret::from_bytes([1; SECRET_BYTES]));
-    Channels::with_pool(kernel.clone(), kernel, me, directory, secret, caps, Pool::drawing_on(receive_buffer))
-        .expect("a simulated process can listen")
+    let mut channels = Channels::with_pool(
+        kernel.clone(),
+        kernel,
+        me,
+        directory,
+        secret,
+        caps,
+        Pool::drawing_on(receive_buffer),
+    )
+    .expect("a simulated process can listen");
+    channels.share_desks(desks);
+    channels
+}
+
+/// Each node's memory for bundles.
+pub fn desks(node_of: &[u32], nodes: usize) -> Vec<Region> {
+    let mut locals = vec![0; nodes];
+    for &node in node_of {
+        locals[node as usize] += 1;
+    }
+    locals.into_iter().map(|locals| Region::zeroed(locals * DESK_BYTES)).collect()
 }
 
 /// A directory for each node. Its processes share it, and with it their limits on connects and what they know of links.

@@ -24,12 +24,12 @@ pub struct Datagram {
 impl World {
     /// Sends the datagram that holds a route's latest frames.
     pub fn send_datagram(&mut self, route: Route, bytes: &[u8], now: Duration) {
-        let datagram = Datagram {
-            route,
-            numbers: self.latest_frames(route, bytes.len()),
-            sent_at: now,
-            bytes: bytes.to_vec(),
-        };
+        self.send_datagram_of(route, self.latest_frames(route, bytes.len()), bytes, now);
+    }
+
+    /// Sends a datagram that holds the route's frames with these `numbers`, and perhaps others.
+    pub fn send_datagram_of(&mut self, route: Route, numbers: Range<u32>, bytes: &[u8], now: Duration) {
+        let datagram = Datagram { route, numbers, sent_at: now, bytes: bytes.to_vec() };
         let lateness = self.hardware.datagram_delay * u32::from(self.rng.usize(..LATE_ONE_IN) == 0);
         self.post_within(lateness, route, bytes.len(), now, || {
             Happening::Datagram(Box::new(datagram.clone()))

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_plan::Lane;
+use shoal_transport::channel::is_bundle;
 use shoal_transport::channel::record::PREFIX_BYTES;
 use shoal_transport::link::{Clock, Connect, Ending, Interest, Link, Receipt, Span, Token};
 use shoal_wire::Process;
@@ -190,8 +191,22 @@ impl Link for Kernel {
         true
     }
 
+    fn send_datagram_to(&mut self, to: Process, datagram: &[u8]) -> bool {
+        let (now, route) = (self.now(), Route { from: self.me, to, lane: Lane::Small });
+        self.world.borrow_mut().send_datagram_of(route, 0..0, datagram, now);
+        true
+    }
+
     fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
-        let datagram = self.world.borrow_mut().hosts[self.me].datagrams.pop_front()?;
+        let (now, world) = (self.now(), &mut *self.world.borrow_mut());
+        let datagram = world.hosts[self.me].datagrams.pop_front()?;
+        if is_bundle(&datagram) {
+            // Those that poll would find their mail.
+            let node = world.hosts[self.me].node;
+            for process in world.directories[node].clone().residents(node) {
+                world.nudge(process, now);
+            }
+        }
         room[..datagram.len()].copy_from_slice(&datagram);
         Some(datagram.len())
     }

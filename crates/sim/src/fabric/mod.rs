@@ -629,6 +629,14 @@ impl Transport<Memory> for Port {
         Some(event)
     }
 
+    fn begin_bundle(&mut self, call: u32) {
+        self.channels.begin_bundle(call);
+    }
+
+    fn end_bundle(&mut self) {
+        self.channels.end_bundle();
+    }
+
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
     }

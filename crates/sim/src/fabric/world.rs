@@ -143,6 +143,7 @@ pub struct World {
     /// By node.
     pub agencies: Vec<Agency>,
     pub directories: Vec<Arc<Directory>>,
+    pub desks: Vec<shoal_os::Region>,
     pub rings: FxHashMap<Route, Ring>,
     pub sockets: Sockets,
     pub transits: FxHashMap<Route, Transit>,
@@ -196,6 +197,7 @@ impl World {
             rng,
             agenda,
             hosts,
+            desks: channels::desks(node_of, nodes.len()),
             directories: channels::directories(node_of, nodes.len(), vacancies),
             nodes,
             agencies,

@@ -254,6 +254,19 @@ pub const DIALOGUE_DATAGRAMS: u32 = 8;
 /// The most that the records of messages may come to in one datagram. Beyond it, the cipher costs what the datagram saves.
 pub const DIALOGUE_BYTES: usize = 6 << 10;
 
+/// A neighbourhood call makes bundles only if it begins this soon after the last. After more computing than this a send
+/// is no great part of a step, and a porter may be far behind.
+pub const BUNDLED_CALL_GAP: Duration = ms(1);
+
+/// The longest that a process waits for the rest of its crew before it sends, and how often it looks meanwhile at most.
+/// It waits no longer than a send takes.
+pub const CREW_PATIENCE: Duration = Duration::from_micros(16);
+/// See [`CREW_PATIENCE`].
+pub const CREW_LOOKS: u32 = 512;
+
+/// How many calls go without bundles after a first miss, and after many.
+pub const UNBUNDLED_CALLS: [u32; 2] = [32, 1 << 16];
+
 /// A sender asks for an acknowledgement once so many of its datagrams have none. A step's copies then fit one packet.
 pub const DATAGRAMS_PER_ACK: u32 = 16;
 

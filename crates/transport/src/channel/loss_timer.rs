@@ -83,6 +83,11 @@ pub(super) struct LossClock {
 }
 
 impl LossClock {
+    /// Whether the process shares its core with other ranks.
+    pub fn is_crowded(&self) -> bool {
+        self.rivals > 0
+    }
+
     /// Returns whether the process has been polling since the last call.
     #[inline]
     pub fn advance(&mut self, now: Duration) -> bool {

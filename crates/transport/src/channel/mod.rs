@@ -10,6 +10,7 @@
 
 mod accept;
 mod batch;
+mod bundle;
 mod connect_limit;
 mod connection;
 mod datagram;
@@ -51,6 +52,8 @@ use shoal_wire::{At, CommId, Event, Header, PeerMap, Process, Sources, Transfer}
 
 use self::accept::PendingAccept;
 use self::batch::Batches;
+use self::bundle::Bundles;
+pub use self::bundle::{DESK_BYTES, is_bundle};
 use self::connect_limit::ConnectLimit;
 use self::datagram::Cipher;
 pub(crate) use self::datagram::job_tag;
@@ -160,6 +163,8 @@ struct Context<L, C> {
     cipher: Cipher,
     /// Where a datagram is made or read.
     datagram_room: Vec<u8>,
+    /// `None` until the node's memory for them has been given.
+    bundles: Option<Box<Bundles>>,
     /// Whether the small lane's latest frame was a datagram, so that the next is likely to be one.
     expects_datagram: bool,
     /// The serial number of the last trial to each listener.
@@ -295,6 +300,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 losses: Losses::default(),
                 cipher: Cipher::new(&secret, me)?,
                 datagram_room: vec![0; DATAGRAM_BYTES],
+                bundles: None,
                 expects_datagram: false,
                 trial_serials: FxHashMap::default(),
                 local_path: AtomicU64::new(0),
@@ -490,6 +496,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if sources == Sources::All {
             self.announce_datagrams();
         } else if reads_unasked {
+            self.help_crew();
             self.datagram_streak += 1;
             // One that has come is handed out at once, unless a flood of them would starve the streams.
             let longest = DATAGRAM_STREAK * if self.read_unasked_datagram() { 2 } else { 1 };
@@ -500,7 +507,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.turns.renew_budgets();
         let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll_at(now, &mut ready);
-        if !(self.are_datagrams_announced || reads_unasked && ready.is_empty()) {
+        if !(self.are_datagrams_announced || reads_unasked && ready.is_empty()) || self.has_mail() {
             self.datagrams_due = DATAGRAM_BATCH;
         }
         self.datagram_streak =
@@ -604,6 +611,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// How soon there will be something to do that neither the link's descriptors nor the alarm announce.
     pub fn next_due(&self) -> Option<Duration> {
         if !self.has_arrivals()
+            && !self.has_mail()
             && self.acks_due.is_empty()
             && (self.batches.is_empty() || self.batches.due.is_some())
             && !self.forwarding.has_unwritten()

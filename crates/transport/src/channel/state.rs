@@ -374,7 +374,7 @@ impl<S> Channel<S> {
             self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
         if flags & MISSED != 0 {
-            open.datagrams.note_miss(cx.running);
+            open.datagrams.note_miss(cx.running, cx.bundles.as_deref_mut());
             cx.loss_clock.has_lost = true;
         }
         self.take_ack(cx, ack, is_first_record);

@@ -573,6 +573,15 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn send_datagram_to(&mut self, peer: Process, datagram: &[u8]) -> bool {
+        match self.port.as_ref().filter(|port| port.leads_to(peer)) {
+            Some(port) => {
+                datagram::stamp(port, peer, datagram).is_none_or(|it| self.inner.send_datagram_to(peer, &it))
+            }
+            None => self.inner.send_datagram_to(peer, datagram),
+        }
+    }
+
     fn announce_datagrams(&mut self, is_wanted: bool) -> bool {
         self.inner.announce_datagrams(is_wanted || self.port.is_some())
     }

@@ -12,8 +12,8 @@ use shoal_plan::Lane;
 use shoal_wire::{At, Header, LinkHealth, Process, Transport};
 
 pub use self::tcp::{Carrier, NetworkSetup};
-pub use crate::channel::Losses;
 pub use crate::channel::limits::accept_queues;
+pub use crate::channel::{DESK_BYTES, Losses};
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 pub use crate::tcp::listeners;
 
@@ -25,6 +25,10 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn send_soon(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>);
     /// Sends the frames that are held.
     fn send_held(&mut self);
+    /// Gives the node's memory for [bundles](Transport::begin_bundle): [`DESK_BYTES`] of zeroes for each of its processes.
+    fn share_desks(&mut self, memory: Region);
+    /// Says that the process may sleep after its next `gather`, so that only [`any_work`](Self::any_work) can tell it of frames.
+    fn close_desk(&mut self);
     /// Readable whenever `gather` would find anything. Wait on it with `poll`: inside another epoll set it
     /// would slow every packet, even while nobody waits.
     fn any_work(&self) -> BorrowedFd<'_>;

@@ -176,6 +176,14 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.has_backlog()
     }
 
+    fn begin_bundle(&mut self, call: u32) {
+        self.channels.begin_bundle(call);
+    }
+
+    fn end_bundle(&mut self) {
+        self.channels.end_bundle();
+    }
+
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
     }
@@ -207,6 +215,14 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
 
     fn send_held(&mut self) {
         self.channels.send_held();
+    }
+
+    fn share_desks(&mut self, memory: Region) {
+        self.channels.share_desks(memory);
+    }
+
+    fn close_desk(&mut self) {
+        self.channels.close_desk();
     }
 
     fn any_work(&self) -> BorrowedFd<'_> {

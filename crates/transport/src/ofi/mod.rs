@@ -527,6 +527,10 @@ impl Link for Ofi {
             && self.with_socket(beside, |tcp, socket| tcp.send_datagram(socket, peer, datagram))
     }
 
+    fn send_datagram_to(&mut self, peer: Process, datagram: &[u8]) -> bool {
+        self.cx.tcp.send_datagram_to(peer, datagram)
+    }
+
     fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
         self.cx.tcp.read_datagram(room)
     }

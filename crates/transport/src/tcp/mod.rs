@@ -249,6 +249,11 @@ impl Link for Tcp {
         to.is_some_and(|(udp, address)| udp.send(address, datagram).is_ok())
     }
 
+    fn send_datagram_to(&mut self, peer: Process, datagram: &[u8]) -> bool {
+        let to = self.udp.as_mut().zip(udp::address(&self.directory, self.me, peer));
+        to.is_some_and(|(udp, address)| udp.send(&address, datagram).is_ok())
+    }
+
     fn announce_datagrams(&mut self, is_wanted: bool) -> bool {
         // The connections carry the frames of a socket that has been lost.
         if self.udp.as_mut().is_some_and(|udp| udp.watch(is_wanted).is_err()) {

@@ -39,7 +39,6 @@ pub(super) fn bind(interface: &Interface, port: u16, dscp: u8) -> io::Result<Opt
 }
 
 /// Where to send datagrams for `peer`, unless that is not known yet or the socket's interface does not lead there.
-#[cold]
 pub(super) fn address(directory: &Directory, me: Process, peer: Process) -> Option<SocketAddr> {
     let own = directory.interface(directory.node_of(me), directory.rail(me));
     let leads_there = directory.source(me, peer).is_none_or(|source| source == own);

@@ -6,6 +6,9 @@
 //! Every member calls each exchange, which takes a number among the communicator's collectives. So a member that has
 //! another collective in that place stalls in it, asks, and is found out.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 use shoal_plan::Rank;
 use shoal_wire::{Buffer, Cause, CommId, Fabric, Failure, Tag, exchange_tag, matched_part};
 
@@ -52,8 +55,8 @@ impl<F: Fabric> Engine<F> {
         &mut self,
         comm: CommId,
         kind: u8,
-        sends: Vec<Subtask<F::Region>>,
-        receives: Vec<Subtask<F::Region>>,
+        sends: impl IntoIterator<Item = Subtask<F::Region>, IntoIter: ExactSizeIterator>,
+        receives: impl IntoIterator<Item = Subtask<F::Region>>,
         guarding: Guarding,
     ) -> Request {
         let deadline = StallDeadline::new(&mut self.worker, CALL);
@@ -76,22 +79,19 @@ impl<F: Fabric> Engine<F> {
                 (comm.receive(worker, pattern(peer, tag), buffer), peer, tag, bytes)
             };
             let receives = receives.into_iter().map(receive).collect();
-            let send = |Subtask { peer, label, buffer }| {
-                comm.send(
-                    worker,
-                    (peer, exchange_tag(number, kind, label), SendMode::Standard),
-                    buffer,
-                    guarding,
-                )
-                .0
-            };
-            Exchange {
-                number,
-                sends: sends.into_iter().map(send).collect(),
-                receives,
-                has_failed: false,
-                deadline,
+            let sends = sends.into_iter();
+            if sends.len() > 1 {
+                worker.fabric.begin_bundle(FxBuildHasher.hash_one((comm.peer_table.id, number)) as u32);
             }
+            let mut pending = Vec::new();
+            for Subtask { peer, label, buffer } in sends {
+                let tag = exchange_tag(number, kind, label);
+                if !comm.try_send(worker, peer, tag, &buffer) {
+                    pending.push(comm.send(worker, (peer, tag, SendMode::Standard), buffer, guarding).0);
+                }
+            }
+            worker.fabric.end_bundle();
+            Exchange { number, sends: pending, receives, has_failed: false, deadline }
         });
         self.begin(comm, Work::Exchange(exchange))
     }

@@ -1,5 +1,6 @@
 //! Matching, order, and the end of a wait for a message.
 
+mod bundles;
 mod cancelling;
 mod credit;
 mod datagrams;

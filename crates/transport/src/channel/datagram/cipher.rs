@@ -19,6 +19,9 @@ use crate::directory::{MacTag, Secret};
 /// What a datagram holds besides its records.
 pub const HEAD_BYTES: usize = size_of::<Head>();
 
+/// Stands in the sender's place in a [bundle](crate::channel::bundle), whose head ends there.
+const NO_SENDER: [u8; 4] = [u8::MAX; 4];
+
 /// What all of a job's datagrams begin with, so that the kernel can drop those of strangers.
 pub fn job_tag(secret: &Secret) -> [u8; 8] {
     *secret.mac("shoal datagram tag", &[]).first_chunk().expect("a MAC is longer")
@@ -82,6 +85,21 @@ impl Cipher {
         let mac = *tag.expect("a datagram is short").as_ref().first_chunk().expect("a tag is a MAC's size");
         *head = Head { job_tag: self.job_tag, nonce, mac };
         datagram
+    }
+
+    /// What a bundle begins with.
+    pub fn bundle_head(&self) -> [u8; 12] {
+        let mut head = [0; 12];
+        let (job_tag, sender) = head.split_at_mut(self.job_tag.len());
+        job_tag.copy_from_slice(&self.job_tag);
+        sender.copy_from_slice(&NO_SENDER);
+        head
+    }
+
+    /// What follows the head, if this is a bundle.
+    #[inline]
+    pub fn in_bundle(datagram: &[u8]) -> Option<&[u8]> {
+        datagram.get(std::mem::offset_of!(Head, nonce)..)?.strip_prefix(&NO_SENDER)
     }
 
     /// The process that a datagram claims to be from.

@@ -27,10 +27,11 @@ use zerocopy::FromBytes;
 
 pub(super) use self::cipher::Cipher;
 pub(crate) use self::cipher::job_tag;
+use super::bundle::Bundles;
 use super::connection::Connection;
 use super::limits::{
     DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_BYTES, DIALOGUE_DATAGRAMS,
-    EARLY_DATAGRAMS, TOLERATED_MISSES, UNASKED_DATAGRAMS,
+    EARLY_DATAGRAMS, TICK, TOLERATED_MISSES, UNASKED_DATAGRAMS,
 };
 use super::loss_timer::LossCount;
 use super::path::Path;
@@ -86,6 +87,8 @@ pub(super) struct Datagrams {
     /// The same for those that need jumbo packets. One failure is enough: the path may not carry them, or they may have
     /// filled the peer's socket.
     jumbos_paused_until: Duration,
+    /// Until this running time, a miss is put down to a [bundle](super::bundle).
+    bundled_until: Duration,
     /// Whether it has sent any since the last tick.
     has_sent: bool,
     /// How much the connection had written at the last tick, if it had sent datagrams before that.
@@ -103,8 +106,11 @@ impl Datagrams {
 
     /// The peer has needed the connection's copy of a datagram.
     #[cold]
-    pub fn note_miss(&mut self, running: Duration) {
-        self.jumbos_paused_until = running + DATAGRAM_PAUSE;
+    pub fn note_miss(&mut self, running: Duration, bundles: Option<&mut Bundles>) {
+        match bundles.filter(|_| running < self.bundled_until) {
+            Some(bundles) => bundles.note_miss(),
+            None => self.jumbos_paused_until = running + DATAGRAM_PAUSE,
+        }
         self.miss_debt += DATAGRAMS_PER_MISS;
         if self.miss_debt > TOLERATED_MISSES * DATAGRAMS_PER_MISS {
             (self.miss_debt, self.paused_until) = (0, running + DATAGRAM_PAUSE);
@@ -159,7 +165,13 @@ impl<S> Channel<S> {
         let open = self.connection.as_mut().expect("a datagram goes beside a connection");
         let datagram =
             cx.cipher.encrypt(&open.datagrams.connection, self.outbox.records(first), &mut cx.datagram_room);
-        if !cx.link.send_datagram(&mut open.stream, self.route.peer, datagram) {
+        if cx.bundles.as_mut().is_some_and(|bundles| bundles.offer(self.route.peer, datagram)) {
+            open.datagrams.bundled_until = cx.running + 2 * TICK;
+        } else if cx.link.send_datagram(&mut open.stream, self.route.peer, datagram) {
+            if let Some(bundles) = &mut cx.bundles {
+                bundles.can_send = true;
+            }
+        } else {
             open.datagrams.jumbos_paused_until = cx.running + DATAGRAM_PAUSE;
             self.outbox.clear_flags(DATAGRAM);
             return self.write_records(cx);
@@ -282,25 +294,34 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Takes in one datagram. False if there was none.
+    /// Takes in one datagram or one bundle. False if there was none.
     #[inline]
     pub(super) fn read_datagram(&mut self) -> bool {
-        let Some(bytes) = self.cx.link.read_datagram(&mut self.cx.datagram_room) else { return false };
-        let mut room = std::mem::take(&mut self.cx.datagram_room);
-        if let Some(peer) = Cipher::sender(&room[..bytes]) {
-            self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
-                let Some(open) = &channel.connection else { return };
-                let has_early = open.datagrams.has_early();
-                if let Some(records) = cx.cipher.decrypt(&open.datagrams.connection, &mut room[..bytes]) {
-                    channel.take_datagram(cx, records);
-                    cx.expects_datagram = true;
-                }
-                if has_early {
-                    channel.take_early_datagrams(cx);
-                }
-            });
+        let Context { bundles, link, datagram_room, .. } = &mut self.cx;
+        let mail = bundles.as_ref().and_then(|bundles| bundles.take_mail(datagram_room));
+        let Some(bytes) = mail.or_else(|| link.read_datagram(datagram_room)) else { return false };
+        let mut room = std::mem::take(datagram_room);
+        match Cipher::in_bundle(&room[..bytes]) {
+            Some(bundle) => self.hand_out(bundle),
+            None => self.open_datagram(&mut room[..bytes]),
         }
         self.cx.datagram_room = room;
         true
+    }
+
+    #[inline]
+    pub(super) fn open_datagram(&mut self, datagram: &mut [u8]) {
+        let Some(peer) = Cipher::sender(datagram) else { return };
+        self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
+            let Some(open) = &channel.connection else { return };
+            let has_early = open.datagrams.has_early();
+            if let Some(records) = cx.cipher.decrypt(&open.datagrams.connection, datagram) {
+                channel.take_datagram(cx, records);
+                cx.expects_datagram = true;
+            }
+            if has_early {
+                channel.take_early_datagrams(cx);
+            }
+        });
     }
 }

@@ -1,0 +1,119 @@
+//! Neighbourhood calls in quick succession, whose datagrams for one node share a packet.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_engine::{Error, Guarding, Subtask};
+use shoal_plan::Layout;
+use shoal_sim::fabric::{Damage, Hardware, Memory};
+use shoal_sim::{Caller, Setup, Simulation};
+use shoal_wire::{Buffer, CommId};
+
+const NODES: [usize; 4] = [4; 4];
+const SIZE: usize = 16;
+const PROMISED: Duration = Duration::from_secs(10);
+
+/// One checked exchange with the ranks 1, 4 and 5 places away on either side. Every seventh fits no bundle.
+async fn exchange(caller: &Caller, world: CommId, round: usize) -> Result<(), Error> {
+    let (me, bytes) = (caller.me(), if round.is_multiple_of(7) { 2000 } else { round % 600 + 1 });
+    let block = |from: usize, to: usize| vec![(round + 16 * from + to) as u8; bytes];
+    let peers = [1, 4, 5, SIZE - 5, SIZE - 4, SIZE - 1].map(|distance| (me + distance) % SIZE);
+    let leg = |peer, memory| Subtask { peer, label: 0, buffer: Buffer { memory, bytes } };
+    let sends = Vec::from(peers.map(|peer| leg(peer, Memory::from(block(me, peer)))));
+    let receives = Vec::from(peers.map(|peer| leg(peer, Memory::undefined(bytes))));
+    let request = caller.with(|engine| engine.exchange(world, 0, sends, receives.clone(), Guarding::Off));
+    if (round + me).is_multiple_of(3) {
+        // Its desk is open meanwhile.
+        caller.compute(Duration::from_micros(80)).await;
+    }
+    caller.run(|_| request).await?;
+    for Subtask { peer, buffer, .. } in receives {
+        assert!(buffer.memory.withdraw() == block(peer, me), "from {peer} to {me} in round {round}");
+    }
+    Ok(())
+}
+
+/// Exchanges until an error, and counts each rank's rounds.
+async fn exchange_for_ever(caller: Caller, rounds: &[Cell<usize>; SIZE]) {
+    let (world, own) = (caller.world().await, &rounds[caller.me()]);
+    while exchange(&caller, world, own.get() + 1).await.is_ok() {
+        own.set(own.get() + 1);
+    }
+    own.set(usize::MAX);
+    caller.compute(2 * PROMISED).await;
+}
+
+fn run_until(simulation: &mut Simulation, limit: Duration, seed: u64, is_done: impl Fn() -> bool) {
+    while !is_done() {
+        assert!(simulation.step(limit), "seed {seed} is stuck");
+    }
+}
+
+#[test]
+fn bundled_blocks_arrive_whole_through_loss_resets_damage_and_pauses() {
+    for seed in 0..12 {
+        let (rng, rounds) = (&mut Rng::with_seed(seed), Default::default());
+        let hardware = if seed % 2 == 0 { Hardware::default() } else { Hardware::random(rng) };
+        let setup = Setup { hardware, ..Setup::new(&Layout::block(&NODES), seed) };
+        let mut simulation = Simulation::new(&setup, |caller| exchange_for_ever(caller, &rounds));
+        for goal in (40..400).step_by(40) {
+            run_until(&mut simulation, 60 * PROMISED, seed, || rounds.iter().all(|it| it.get() >= goal));
+            assert!(rounds.iter().all(|it| it.get() < usize::MAX), "seed {seed}: a call has failed");
+            let victim = rng.usize(..SIZE);
+            match rng.u8(..3) {
+                0 => simulation.reset(victim, (victim + 4) % SIZE),
+                1 => simulation.damage(victim, Damage::OneFrame),
+                _ => {
+                    simulation.set_paused(victim, true);
+                    for _ in 0..rng.usize(..400) {
+                        simulation.step(60 * PROMISED);
+                    }
+                    simulation.set_paused(victim, false);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_porter_that_is_killed_fails_every_call_in_time() {
+    for seed in 0..SIZE as u64 {
+        let (victim, rounds) = (seed as usize, Default::default());
+        let setup = Setup::new(&Layout::block(&NODES), seed);
+        let mut simulation = Simulation::new(&setup, |caller| exchange_for_ever(caller, &rounds));
+        run_until(&mut simulation, PROMISED, seed, || rounds[victim].get() >= 30 + victim);
+        simulation.kill(victim);
+        run_until(&mut simulation, PROMISED, seed, || {
+            (0..SIZE).all(|rank| rank == victim || rounds[rank].get() == usize::MAX)
+        });
+    }
+}
+
+/// The senders have left their last call and compute, so only their timers bring the copies.
+#[test]
+fn a_porter_that_stays_away_holds_up_only_its_neighbours_for_long() {
+    const ROUNDS: usize = 40;
+    const ABSENCE: Duration = Duration::from_secs(5);
+    for absent in 0..SIZE {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            for round in 1..ROUNDS {
+                exchange(&caller, world, round).await.unwrap();
+            }
+            let (start, distance) = (caller.now(), (caller.me() + SIZE - absent) % SIZE);
+            if distance == 0 {
+                caller.compute(ABSENCE).await;
+            }
+            exchange(&caller, world, ROUNDS).await.unwrap();
+            let waited = caller.now() - start;
+            assert!(
+                [0, 1, 4, 5].contains(&distance.min(SIZE - distance)) || waited < ABSENCE / 5,
+                "{waited:?}"
+            );
+            caller.compute(ABSENCE).await;
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(&NODES), 0), program).run(10 * PROMISED);
+    }
+}
