@@ -40,4 +40,4 @@ pub use machine::{Cost, Machine};
 pub use rank_map::RankMap;
 pub use select::{Algorithm, Candidate, Chooser, Problem, are_parameters, candidates, choose};
 pub use step::{BufferOffset, Lane, Plan, Rows, Space, Step, Strand};
-pub use vector::{CountExchange, Discord, Flow, unpaired_run};
+pub use vector::{CountExchange, Discord, Flow, Summary, unpaired_run};

@@ -63,6 +63,11 @@ pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> u
 
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
 pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
+    let tallies = || (0..layout.size()).map(|rank| CountExchange::new(layout, &calls[rank], rank, machine));
+    let summaries: Option<Vec<_>> = tallies().map(|tally| tally.summary()).collect();
+    if let Some(summaries) = summaries.filter(|summaries| CountExchange::packs(summaries)) {
+        return tallies().map(|tally| tally.packed_plan(&summaries)).collect();
+    }
     let of_node = |node| {
         let tallies: Vec<_> = layout
             .ranks_on(node)

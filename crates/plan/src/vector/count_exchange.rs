@@ -30,8 +30,8 @@ enum End {
 
 /// One rank's part in adding up the counts of its node.
 pub struct CountExchange {
-    builder: PlanBuilder,
-    flow: Flow,
+    pub(super) builder: PlanBuilder,
+    pub(super) flow: Flow,
     machine: Machine,
     shape: Shape,
     /// The ranks that this node receives from and their nodes, and the nodes that it sends to.
@@ -287,7 +287,7 @@ impl CountExchange {
     }
 
     /// Where this rank's block for `to` lies in its input, if it has one.
-    fn sent(&self, to: Rank) -> Option<Range<usize>> {
+    pub(super) fn sent(&self, to: Rank) -> Option<Range<usize>> {
         let (PlanBuilder { call, rank, .. }, size) = (&self.builder, self.builder.layout.size());
         let receivers = self.flow.receivers(size);
         (self.flow.senders(size).contains(rank) && receivers.contains(&to))
@@ -295,7 +295,7 @@ impl CountExchange {
     }
 
     /// Where the block from `from` belongs in this rank's output.
-    fn received(&self, from: Rank) -> Option<Range<usize>> {
+    pub(super) fn received(&self, from: Rank) -> Option<Range<usize>> {
         let PlanBuilder { layout, call, rank, .. } = &self.builder;
         (self.flow.receivers(layout.size()).contains(rank) && self.senders.contains(&from)).then(|| {
             let first = self.flow.sent_blocks(call.counts.blocks());

@@ -13,13 +13,15 @@
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
 //! through a ring for each sender meanwhile, or are read [directly](single_copy).
 //!
-//! A run of few or large blocks is left empty, and they take the direct [route] instead.
+//! A run of few or large blocks is left empty, and they take the direct [route] instead. Short blocks on a single node
+//! are [packed] with no adding up.
 
 mod balance;
 mod count_exchange;
 mod count_table;
 mod heads;
 mod local;
+mod packed;
 mod route;
 mod single_copy;
 mod stream;
@@ -31,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::balance::unpaired_run;
 pub use self::count_exchange::{CountExchange, Discord};
 use self::count_table::{CountTable, Run};
+pub use self::packed::Summary;
 use crate::builder::PlanBuilder;
 use crate::hierarchical::Hierarchical;
 use crate::limits::{DIRECT_PEERS, HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};

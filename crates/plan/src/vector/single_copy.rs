@@ -12,7 +12,7 @@ const EXPOSE: usize = SINGLE_COPY;
 const FETCH: usize = SINGLE_COPY + 1;
 
 /// Smaller blocks are not worth a system call each. See journal/one-copy-or-two.md.
-const LEAST_EXPOSED_BYTES: usize = 32 << 10;
+pub(super) const LEAST_EXPOSED_BYTES: usize = 32 << 10;
 
 /// A block that this rank reads where it lies.
 pub(super) struct Reading {
