@@ -21,7 +21,7 @@ for target; do
             need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin
             [ -e /usr/include/rdma/fabric.h ] || missing="$missing libfabric-dev" ;;
         long-tests)
-            need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables
+            need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables strace:strace valgrind:valgrind
             # Slurm's plugin loads it by its name for linking. It brings hwloc.
             pkg-config --exists pmix 2> /dev/null || missing="$missing libpmix-dev"
             pkg-config --exists netcdf hdf5 2> /dev/null || missing="$missing libnetcdf-dev libhdf5-dev"

@@ -389,11 +389,40 @@ static void invalid_argument(void) {
     trade_until_it_fails(&a, 0);
 }
 
+/* Calls in quick succession, whose short blocks for one node share a packet. Now and then a rank is late, or asleep in its call. */
+static void quick_succession(void) {
+    enum { SIDES = 4, ROUNDS = 1500, MOST_BYTES = 1500 };
+    static char out[SIDES][MOST_BYTES], in[SIDES][MOST_BYTES];
+    int peers[SIDES], weights[SIDES] = {1, 1, 1, 1}, counts[SIDES], places[SIDES];
+    const int distances[SIDES] = {2, 3, size - 3, size - 2};
+    for (int side = 0; side < SIDES; side++)
+        peers[side] = (rank + distances[side]) % size, places[side] = side * MOST_BYTES;
+    MPI_Comm comm;
+    MPI_Dist_graph_create_adjacent(WORLD, SIDES, peers, weights, SIDES, peers, weights, MPI_INFO_NULL, 0, &comm);
+    for (int round = 0; round < ROUNDS; round++) {
+        for (int side = 0; side < SIDES; side++) {
+            counts[side] = mix(round, rank + peers[side]) % MOST_BYTES;
+            fill(out[side], counts[side], mix3(round, rank, peers[side]));
+        }
+        if (mix(round, rank) % 1000 == 0)
+            usleep(round % 2 ? 300 : 30000);
+        MPI_Request request = MPI_REQUEST_NULL;
+        if (round / 100 % 2)
+            MPI_Ineighbor_alltoallv(out, counts, places, MPI_BYTE, in, counts, places, MPI_BYTE, comm, &request);
+        else
+            MPI_Neighbor_alltoallv(out, counts, places, MPI_BYTE, in, counts, places, MPI_BYTE, comm);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        for (int side = 0; side < SIDES; side++)
+            CHECK(is_filled(in[side], counts[side], mix3(round, peers[side], rank)), "round %d, side %d", round, side);
+    }
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(grids),  CASE(whole_graph), CASE(distributed_graphs), CASE(dimensions),
         CASE(killed), CASE(paused),      CASE(unequal_counts),     CASE(invalid_argument),
         CASE(restarts), CASE(other_calls), CASE(behind_a_backlog), CASE(only_neighbours_are_awaited),
+        CASE(quick_succession),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

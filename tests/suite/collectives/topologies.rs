@@ -34,6 +34,16 @@ fn a_neighbourhood_collective_waits_for_neighbours_only() {
     passes_on("2,1,2", "block", "topologies", "only_neighbours_are_awaited");
 }
 
+/// Ranks that know of sharing their cores make no bundles.
+#[test]
+fn blocks_that_share_packets_reach_their_neighbours() {
+    for (layout, placement) in [("3x3", "block"), ("4,1,3", "cyclic")] {
+        let job =
+            shoal_tests::Program::test("topologies").job("quick_succession").layout(layout).place(placement);
+        job.env("SHOAL_MACHINE", "crowding=1").run().assert_passed();
+    }
+}
+
 #[test]
 fn one_ranks_mistake_in_a_neighbourhood_collective_closes_the_group() {
     passes_on("4,1,2", "block", "topologies", "unequal_counts 8");

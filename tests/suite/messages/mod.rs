@@ -7,6 +7,7 @@ mod point_to_point;
 mod long {
     mod buffer_guards;
     mod cancelled_threads;
+    mod halo_budgets;
     mod libfabric;
     mod providers;
     mod requests;
