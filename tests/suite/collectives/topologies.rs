@@ -38,8 +38,7 @@ fn a_neighbourhood_collective_waits_for_neighbours_only() {
 #[test]
 fn blocks_that_share_packets_reach_their_neighbours() {
     for (layout, placement) in [("3x3", "block"), ("4,1,3", "cyclic")] {
-        let job =
-            shoal_tests::Program::test("topologies").job("quick_succession").layout(layout).place(placement);
+        let job = Program::test("topologies").job("quick_succession").layout(layout).place(placement);
         job.env("SHOAL_MACHINE", "crowding=1").run().assert_passed();
     }
 }
