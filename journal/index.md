@@ -127,6 +127,8 @@
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
 - [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
+- [bundles](bundles.md): in a neighbourhood call, a node's datagrams for another share a packet.
+- [halo-bars](halo-bars.md): halos from Fortran and Python, the budgets that tests hold, and the measured cause of each target that is missed.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
 - [with-the-rts](with-the-rts.md): long messages between nodes, in one write and with no copy.

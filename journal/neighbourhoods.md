@@ -41,14 +41,14 @@ call would have turned that into a hang, and a header in the payload would have 
 call travels in bits of the tag that matching ignores, and the receiver compares them afterwards.
 
 ## What it costs
-- Messages between two nodes are not merged.
+- Messages between two nodes are not merged, but short ones may [share a packet](bundles.md).
 - `reorder` is ignored. Renumbering by layout would make a reduction's bits depend on the layout.
 
 ## One packet for each pair of nodes: tried outside the library
 A C program passed each block for another node to one rank of its own node, which sent all five as one message to a rank that handed them out.
 With 512 bytes on 4x4 and a kernel bridge, that took 27 us an exchange over Shoal's messages, where the plain exchange took 40 and Intel MPI's 44 (emulated, two runs each). A bare program takes 14.
 
-It was not built into the library, for three reasons:
+[Bundles](bundles.md) later did this below the engine. As a relay of messages it was not built, for three reasons:
 - A rank would wait for others of its node that are not its neighbours. MPI allows that, but [the promises](../docs/promises.md) say otherwise, and a program may rely on them.
 - Only the two ends of an edge know its length, even in `MPI_Neighbor_alltoall`. So each edge must tell the relay in every call whether it takes part, or be remembered as long.
 - The gain is that of packets at 12 us each. Where they cost a few, the two hops inside the nodes would take most of it.

@@ -127,3 +127,21 @@ We designed, and did not build, a first stage in which sparse ranks send at once
 Those are the price of the promise that no rank finishes before all have entered. By the trace, that would leave 0.6 to 0.7 of the best peer's speed.
 
 With hot ranks, the trace shows the second hottest finishing last. It sends ten grants, and carries its node's slabs for the hottest besides its own data. Sparing it would need both nodes to know who is busy on the sending side. That was not tried.
+
+## A sparse call that plans nothing
+Before building it we timed its bound: [plain messages after a sum](../bench/testbed/programs/sparse.c), which keep both promises. Four neighbours, new counts in each call.
+Release builds on a machine of their own, in us, three runs in turn. 6x4 is emulated on a kernel bridge.
+
+| Blocks up to | 1x16, 1 KiB | 1x16, 32 KiB | 6x4, 1 KiB | 6x4, 32 KiB |
+|---|--:|--:|--:|--:|
+| `MPI_Alltoallv` before | 23.1, 25.0, 21.5 | 83, 82, 74 | 121, 117, 109 | 242, 238, 233 |
+| [Packed](../crates/plan/src/vector/packed.rs), on one node | 13.2, 14.4, 12.1 | 66, 70, 61 | 125, 98, 110 | 263, 229, 238 |
+| Shoal's messages after a sum | 5.8, 6.1, 5.5 | 59, 69, 61 | 95, 89, 96 | 188, 201, 184 |
+| Shoal's messages alone | 3.8, 4.2, 3.4 | 37, 39, 33 | 61, 56, 57 | 151, 156, 138 |
+| The best peer's `MPI_Alltoallv` | 5.3, 4.5, 5.0 | 42, 40, 41 | 67, 78, 61 | 126, 122, 124 |
+
+**On one node it was built.** The first meeting already has every rank, so three more words in it cost nothing, and a call that is not packed goes on as before. It serves gatherv and scatterv too.
+
+**Between nodes it was not.** Its bound is 0.66 of the best peer's speed, where the call has 0.52 and the target is 0.9. Of the 114 us that the call loses at 32 KiB, 50 are counts and stamps, 37 are the promise that all have
+entered, and 27 are the messages' checksums and kept copies. And no rank knows beforehand that all are sparse. So every dense call would pay for the sum, or the library would guess from earlier calls. On 4x4 with blocks of 1 KiB the sum lost,
+at 102 against 86, since heads merge the short blocks.

@@ -1,0 +1,1 @@
+# Halos against their targets
