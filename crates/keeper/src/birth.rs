@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
@@ -42,10 +43,42 @@ fn is_local(name: &OsString) -> bool {
 /// How a rank's variables differ from rank 0's. `None` stands for one that it lacks.
 type Difference = BTreeMap<OsString, Option<OsString>>;
 
+/// The ranks that differ, in runs that are alike, as a node's usually are. A [`Difference`] stays encoded, since a map takes 600 bytes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Differences(Vec<(Range<Rank>, Vec<u8>)>);
+
+impl Differences {
+    fn encode(difference: &Difference) -> Vec<u8> {
+        postcard::to_allocvec(difference).expect("it is plain data")
+    }
+
+    /// The ranks must ascend.
+    fn new(encoded: impl Iterator<Item = (Rank, Vec<u8>)>) -> Self {
+        let mut runs = Vec::<(Range<Rank>, _)>::new();
+        for (rank, difference) in encoded {
+            match runs.last_mut() {
+                Some((ranks, same)) if ranks.end == rank && *same == difference => ranks.end += 1,
+                _ => runs.push((rank..rank + 1, difference)),
+            }
+        }
+        Self(runs)
+    }
+
+    fn of(&self, rank: Rank) -> Difference {
+        let run = self.0.iter().find(|(ranks, _)| ranks.contains(&rank));
+        run.map(|(_, encoded)| postcard::from_bytes(encoded).expect("a keeper has encoded it"))
+            .unwrap_or_default()
+    }
+
+    fn any_name(&self) -> Option<OsString> {
+        self.of(self.0.first()?.0.start).into_keys().next()
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Births {
     first: Variables,
-    differences: BTreeMap<Rank, Difference>,
+    differences: Differences,
     /// What rank 0's standard input had, when the keepers last met.
     pub input: Recording,
 }
@@ -57,9 +90,10 @@ impl Births {
             shoal_program::beginning::environment()?.into_iter().filter(|it| !is_local(&it.0)).collect();
         let first = sharing::broadcast(comm, &own, 0)?;
         let difference = Some(difference(&first, &own)).filter(|it| !it.is_empty());
-        let differences = BTreeMap::from_iter(sharing::gather(comm, difference.as_ref())?);
+        let differences =
+            Differences::new(sharing::gather(comm, difference.as_ref().map(Differences::encode).as_ref())?);
         if let Some(lost) = sharing::heaviest(comm, comm.is_replacement().into())?
-            && let Some(name) = differences.values().flat_map(Difference::keys).next()
+            && let Some(name) = differences.any_name()
         {
             let name = name.display();
             return Err(Error::Final(format!(
@@ -78,10 +112,10 @@ impl Births {
     fn take_over(&self, rank: Rank, mut own: Variables) -> Variables {
         own.retain(|name, _| is_local(name));
         own.extend(self.first.clone().into_iter().filter(|it| !is_local(&it.0)));
-        for (name, value) in self.differences.get(&rank).into_iter().flatten().filter(|it| !is_local(it.0)) {
+        for (name, value) in self.differences.of(rank).into_iter().filter(|it| !is_local(&it.0)) {
             match value {
-                Some(value) => own.insert(name.clone(), value.clone()),
-                None => own.remove(name),
+                Some(value) => own.insert(name, value),
+                None => own.remove(&name),
             };
         }
         for name in RANKS {
@@ -108,7 +142,8 @@ mod tests {
     fn a_spare_gets_the_lost_ranks_variables_and_keeps_those_of_its_host() {
         let first = variables(&[("ROLE", "ocean"), ("LEADS", "1"), ("STEPS", "9")]);
         let lost = variables(&[("ROLE", "ice"), ("STEPS", "9"), ("TILE", "3"), ("NODE", "3")]);
-        let differences = [(3, difference(&first, &lost))].into();
+        let differences =
+            Differences::new([(3, Differences::encode(&difference(&first, &lost)))].into_iter());
         let births = Births { first, differences, input: Recording::default() };
         let spare =
             variables(&[("ROLE", "spare"), ("IDLE", "1"), ("SLURMD_NODENAME", "n9"), ("SLURM_PROCID", "8")]);
@@ -120,5 +155,18 @@ mod tests {
             ("SLURM_PROCID", "3"),
         ];
         assert_eq!(births.take_over(3, spare), variables(&expected));
+    }
+
+    #[test]
+    fn a_variable_that_numbers_the_nodes_takes_one_entry_for_each() {
+        let difference_of = |rank: Rank| {
+            difference(&variables(&[("BLADE", "0")]), &variables(&[("BLADE", &(rank / 64 % 4).to_string())]))
+        };
+        let differing = (0..32_768).filter(|&rank| !difference_of(rank).is_empty());
+        let differences =
+            Differences::new(differing.map(|rank| (rank, Differences::encode(&difference_of(rank)))));
+        assert_eq!(differences.0.len(), 384);
+        assert!((0..32_768).all(|rank| differences.of(rank) == difference_of(rank)));
+        assert_eq!(differences.any_name(), Some("BLADE".into()));
     }
 }

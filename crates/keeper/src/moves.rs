@@ -221,7 +221,7 @@ fn gather_again<'job>(all: &Communicator<'job>, hooks: Hooks) -> shoal::Result<C
 /// Does all of an exchange that can fail, and changes nothing.
 fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<Prospect<'job>> {
     let own = (!matches!(part, Part::Keeps(_))).then(|| (part, all.node_name().to_owned()));
-    let movers = sharing::gather(all, own.as_ref())?;
+    let movers = Vec::from_iter(sharing::gather(all, own.as_ref())?);
     let keeping = all.size() - movers.len();
     let Some(pairs) = pair_off(&movers).filter(|pairs| keeping + pairs.len() == all.working_ranks()) else {
         return Err(Error::Final("too few keepers are left to take the ranks".into()));

@@ -37,21 +37,19 @@ pub fn broadcast<T: Serialize + DeserializeOwned>(comm: &Communicator, value: &T
 pub fn gather<T: Serialize + DeserializeOwned>(
     comm: &Communicator,
     own: Option<&T>,
-) -> Result<Vec<(Rank, T)>> {
-    let own = own.map(|value| seal(comm.sealing_key(), &(comm.rank(), value))).unwrap_or_default();
-    let mut all = vec![0; comm.allreduce_one(own.len(), Operation::Sum)?];
-    if all.is_empty() {
-        return Ok(Vec::new());
+) -> Result<impl Iterator<Item = (Rank, T)> + use<T>> {
+    let key = comm.sealing_key();
+    let own = own.map(|value| seal(key, &(comm.rank(), value))).unwrap_or_default();
+    let (mut all, mut lengths) = (vec![0; comm.allreduce_one(own.len(), Operation::Sum)?], Vec::new());
+    if !all.is_empty() {
+        lengths.resize(comm.size(), 0);
+        comm.allgather(&[own.len()], &mut lengths)?;
+        comm.allgatherv(&own[..], &mut all, &lengths)?;
     }
-    let mut lengths = vec![0; comm.size()];
-    comm.allgather(&[own.len()], &mut lengths)?;
-    comm.allgatherv(&own[..], &mut all, &lengths)?;
-    let mut rest = &all[..];
-    let parts = lengths.into_iter().filter(|&length| length > 0).map(|length| rest.split_off(..length));
-    Ok(parts
-        .map(|part| open(comm.sealing_key(), part?))
-        .collect::<Option<_>>()
-        .expect("keepers have sealed them"))
+    Ok(lengths.into_iter().filter(|&length| length > 0).scan(0, move |end, length| {
+        *end += length;
+        Some(open(key, &all[*end - length..*end]).expect("a keeper has sealed it"))
+    }))
 }
 
 /// The lowest rank with the greatest `weight`, unless all have 0.

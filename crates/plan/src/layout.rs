@@ -118,6 +118,11 @@ impl Layout {
         self.by_node.slice(self.sorted_ranks(node))
     }
 
+    /// The ranks on `nodes`, node by node, as ranges that need not be the longest. A block layout has one.
+    pub(crate) fn ranges_on(&self, nodes: Range<Node>) -> impl Iterator<Item = Range<Rank>> {
+        self.by_node.ranges(self.first_sorted_rank(nodes.start)..self.first_sorted_rank(nodes.end))
+    }
+
     /// The ranks on `nodes`, as the longest runs of consecutive ranks, ascending.
     pub(crate) fn runs_on(&self, nodes: Range<Node>) -> Vec<Range<Rank>> {
         let sorted_ranks = self.first_sorted_rank(nodes.start)..self.first_sorted_rank(nodes.end);

@@ -21,7 +21,8 @@ pub(crate) fn knowledge_bytes(layout: &Layout, call: &Call, nodes: Range<Node>) 
         }
         Collective::Gather { .. } | Collective::Allgather => call.bytes * sorted_ranks.len(),
         Collective::Allgatherv => {
-            sorted_ranks.map(|sorted_rank| call.counts.bytes(layout.rank_at_sorted(sorted_rank))).sum()
+            let offsets = call.counts.offsets();
+            layout.ranges_on(nodes).map(|ranks| offsets[ranks.end] - offsets[ranks.start]).sum()
         }
         _ => reduction(call).map_or(0, |reduction| call.bytes * count_values(layout, nodes, reduction)),
     }
