@@ -37,7 +37,7 @@ use shoal::{Communicator, link};
 
 pub use crate::restarts::restarts;
 
-/// What a keeper does for the checkpoints that it holds. Each is local, and prints its own errors.
+/// What a keeper does for the checkpoints that it holds. All but the last are local, and print their own errors.
 #[derive(Clone, Copy)]
 pub struct Hooks {
     /// Begins to write them to disk, since the job may not go on.
@@ -48,6 +48,8 @@ pub struct Hooks {
     pub finish_run: fn(),
     /// Whether an entry of the shelf goes along with its rank when that moves.
     pub is_portable: fn(&str, &std::fs::File) -> bool,
+    /// Copies what one blow could take, once a move has given these keepers the ranks. All of them call it.
+    pub spread_copies: fn(&shoal::Communicator) -> std::result::Result<(), String>,
 }
 
 /// Why a keeper's own work has failed.

@@ -55,8 +55,8 @@ struct Prospect<'job> {
     /// `None` if it has no rank.
     comm: Option<Communicator<'job>>,
     farewell: Communicator<'job>,
-    /// For the rank that it takes.
-    entries: Option<Entries>,
+    /// Whether it takes another keeper's rank.
+    has_arrived: bool,
 }
 
 impl<'job> Keeper<'job> {
@@ -135,7 +135,7 @@ impl<'job> Keeper<'job> {
             (Err(error), _) => Err(error.to_string()),
             _ => Err("another keeper could not do its part".into()),
         };
-        let Prospect { comm, farewell, entries } = match outcome {
+        let Prospect { comm, farewell, has_arrived } = match outcome {
             Ok(prospect) => prospect,
             Err(why) => {
                 // Only a recovery excuses a lost recruit, which is in no other communicator. If this fails, so does the rebuild.
@@ -147,9 +147,8 @@ impl<'job> Keeper<'job> {
             self.comm.set_working(false);
         }
         self.close_way_back();
-        let has_arrived = entries.is_some();
-        if (has_arrived || comm.is_none())
-            && let Err(cause) = handover::replace_shelf(entries.unwrap_or_default())
+        if comm.is_none()
+            && let Err(cause) = handover::replace_shelf(Entries::new())
         {
             self.post.refuse(Error::from(cause).to_string());
         }
@@ -218,7 +217,7 @@ fn gather_again<'job>(all: &Communicator<'job>, hooks: Hooks) -> shoal::Result<C
     Voter { comm: all, hooks }.through_outages(|| all.shrink())
 }
 
-/// Does all of an exchange that can fail, and changes nothing.
+/// Does all of an exchange that can fail. Only a keeper that has no rank yet loses anything from its shelf.
 fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<Prospect<'job>> {
     let own = (!matches!(part, Part::Keeps(_))).then(|| (part, all.node_name().to_owned()));
     let movers = sharing::gather(all, own.as_ref())?;
@@ -226,16 +225,22 @@ fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<P
     let Some(pairs) = pair_off(&movers).filter(|pairs| keeping + pairs.len() == all.working_ranks()) else {
         return Err(Error::Final("too few keepers are left to take the ranks".into()));
     };
-    let (mut rank, mut entries) = (if let Part::Keeps(rank) = part { Some(rank) } else { None }, None);
+    let (mut rank, mut has_arrived) = (if let Part::Keeps(rank) = part { Some(rank) } else { None }, false);
     for Pair { rank: moved, from, to } in pairs {
         if from == all.rank() {
             handover::send(all, to, hooks)?;
         } else if to == all.rank() {
-            (rank, entries) = (Some(moved), Some(handover::receive(all, from)?));
+            handover::replace_shelf(handover::receive(all, from)?)?;
+            (rank, has_arrived) = (Some(moved), true);
         }
     }
+    let farewell = all.duplicate()?;
     let comm = all.split(rank.map(|_| 0), rank.unwrap_or(0) as i64)?;
-    Ok(Prospect { comm, farewell: all.duplicate()?, entries })
+    // A rank may have come to the node or rack that has its only other copy.
+    if let Some(comm) = &comm {
+        (hooks.spread_copies)(comm).inspect_err(|_| comm.revoke()).map_err(Error::Final)?;
+    }
+    Ok(Prospect { comm, farewell, has_arrived })
 }
 
 /// The model's `rank` goes from one member of an exchange to another.

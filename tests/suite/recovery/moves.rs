@@ -173,6 +173,20 @@ fn a_loss_in_the_middle_of_a_move_loses_no_checkpoint() {
 }
 
 #[test]
+fn a_rank_that_moves_in_with_its_partner_keeps_a_copy_elsewhere() {
+    let site = Site::new();
+    // Rank 4 has the copies of rank 2's images, and both move to node 5. On these links a new copy takes a while.
+    let job = limping(&site, 4, "state=2500000").options("--bandwidth 100mbit");
+    let job = job.layout("2,1,1,1,1").start(UNDER_WAY);
+    assert_eq!(drain(&job, "node1").0, 0, "{}", job.printed());
+    let mut second_drain = drain_command(&job, "node3").spawn().unwrap();
+    job.await_printed("a move of rank 4", |it| starts(it, 4).iter().any(|start| start.node == "node5"));
+    signal(&[2, 4].map(|rank| latest(&job, rank).pids[1]), Signal::KILL);
+    second_drain.wait().unwrap();
+    finish(&site, job);
+}
+
+#[test]
 #[ignore = "a trial of tests/run"]
 fn a_recruit_that_is_lost_in_the_hand_over_does_not_fail_the_job() {
     let site = Site::new();
