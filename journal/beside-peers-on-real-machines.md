@@ -44,7 +44,7 @@ A send takes its rank 10 us, as start-up reads, but the tunnel's work is in no f
 
 **Not built.**
 
-- Timing a round to many nodes at start-up. It is the true figure, but its quartiles varied by twice between two starts, and the plan would too.
+- Timing a round to many nodes at start-up, since its quartiles varied by twice between two starts. It was [built later](#timing-a-round-at-start-up).
 - A timeout that follows the measured wait, or that doubles after each needless copy. A wait for another rank's repair would lengthen it, and so the next repair, without bound.
 - Repair on the receiver's demand, which would send nothing for a peer that is merely late. The transport does not know whom a call awaits.
 
@@ -61,3 +61,18 @@ A fourth set of machines, and four rounds. The build also has [batches](batches.
 
 By medians the leg has 0.90 of Intel MPI's speed, where 8c0cde75 has 0.70, and 0.95 of MPICH's. **The aim of 1.0 is missed.** Slow links were not run again.
 A step has 119 packets, where it had about 690 and Intel MPI's has about 100. Its allreduce is still 14 messages for Intel MPI's 6. In the first set 4x4x4, with 9, was the quickest of all, so a dearer message is the next thing to try.
+
+## Timing a round at start-up
+
+The round trips above grew by 0.9 ms for each peer, which is half of their hop, and the model charged a sixteenth. Charging half everywhere would be wrong where a long hop is all wire, so start-up now tells the two apart.
+In a job of over 20 nodes with a core for each rank and a hop of over 100 us, process 0 times a round to seven other nodes, and takes off the trip to the farthest of them.
+
+It had been left out since its readings vary by twice. But 64 nodes take 4x4x4 for any charge from a fifth of a hop to a whole one, so the charge is capped at half, and only its order matters.
+The sixteenth stays as the least charge: start-up finds the tunnels idle, and one round to 63 peers is the dearest mistake.
+
+| Emulated: 24x1, 700 us, on a busy host | Start-up read, us a peer | An allreduce before, ms | Now |
+|---|---|---|---|
+| Links that take 333 us for each packet (`--packets 3000`) | 315, 315, 315 | 9.0, 9.1, 9.1 | 5.0, 4.7, 4.9 |
+| A plain wire | 2, 1 | The same plan | |
+
+**The cost.** Start-up makes about 45 more round trips where it measures, and opens five more connections from process 0. Noise at start-up can buy a round too many, which on a plain wire takes half as long again.

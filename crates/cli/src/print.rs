@@ -25,6 +25,7 @@ pub fn machine(machine: &Machine) -> Value {
     json!({
         "hop_ns": machine.hop_ns,
         "message_ns": machine.message_ns,
+        "tunnel_ns": machine.tunnel_ns,
         "link_bytes_per_ms": machine.link_bytes_per_ms,
         "burst_bytes": machine.burst_bytes,
         "socket_bytes_per_ms": machine.socket_bytes_per_ms,

@@ -12,6 +12,8 @@ pub struct Machine {
     pub hop_ns: usize,
     /// The processor time that one more message costs its sender and its receiver together.
     pub message_ns: usize,
+    /// What one more peer adds to a round where software, such as a tunnel, carries the packets. 0 if it was not measured.
+    pub tunnel_ns: usize,
     /// The bandwidth of a node's link, each way.
     pub link_bytes_per_ms: usize,
     /// What a node can send at once to several others, before its link's rate applies: a shaper's allowance.
@@ -35,6 +37,7 @@ impl Default for Machine {
         Self {
             hop_ns: 65_000,
             message_ns: 8_000,
+            tunnel_ns: 0,
             link_bytes_per_ms: 312_500,
             burst_bytes: 0,
             socket_bytes_per_ms: 2_000_000,
@@ -85,9 +88,11 @@ const INTERFACE_PERCENT: usize = 75;
 const PARALLEL_MESSAGES: usize = 32;
 
 /// No wire or switch of a cluster makes a hop longer than this. The rest is spent in software, such as a tunnel, which
-/// takes a node's messages in turn. Each is charged one part in [`CARRIED_PER_HOP`] of that rest, up to this same time.
-/// See journal/beside-peers-on-real-machines.md.
+/// takes a node's messages in turn. See journal/beside-peers-on-real-machines.md.
 const HARDWARE_HOP_NS: usize = 100_000;
+
+/// A tunnel that start-up found idle is busy in a step. So each message is charged at least one part in this many of the
+/// software's time, up to [`HARDWARE_HOP_NS`].
 const CARRIED_PER_HOP: usize = 16;
 
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
@@ -145,9 +150,16 @@ impl Machine {
         messages.saturating_sub(PARALLEL_MESSAGES) * each_ns
     }
 
-    /// What each message takes of the software that makes a hop long.
+    /// The part of a hop that is too long to be hardware's.
+    pub fn software_hop_ns(hop_ns: usize) -> usize {
+        hop_ns.saturating_sub(HARDWARE_HOP_NS)
+    }
+
+    /// What each message takes of the software that makes a hop long. A hop passes through two nodes' software, so
+    /// whatever was measured beyond half of it is a wait for the slowest peer, which no plan avoids.
     fn carrier_ns(&self) -> usize {
-        (self.hop_ns.saturating_sub(HARDWARE_HOP_NS) / CARRIED_PER_HOP).min(HARDWARE_HOP_NS)
+        let software_ns = Self::software_hop_ns(self.hop_ns);
+        self.tunnel_ns.min(software_ns / 2).max((software_ns / CARRIED_PER_HOP).min(HARDWARE_HOP_NS))
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product

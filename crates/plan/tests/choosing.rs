@@ -125,6 +125,25 @@ fn rounds_through_tunnels_are_narrow() {
     }
 }
 
+/// Each peer added half a hop to a round on 64 machines, where three rounds were quickest. Two starts read that twice apart.
+#[test]
+fn a_tunnel_that_was_found_dear_takes_three_rounds_however_dear() {
+    let min = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
+    let layout = Arc::new(Layout::block(&[2; 64]));
+    for hop_ns in [500_000, 800_000, 1_600_000, 3_150_000] {
+        let name =
+            |tunnel_ns| choose(&layout, &min, &Machine { hop_ns, tunnel_ns, ..bridged(250_000) }, None).name;
+        for tunnel_ns in [hop_ns / 4, hop_ns, 10 * hop_ns] {
+            assert!(
+                name(tunnel_ns).starts_with("exchange:radix=4x4x4,"),
+                "{} at {hop_ns} ns",
+                name(tunnel_ns)
+            );
+        }
+        assert_eq!(name(10_000), name(0));
+    }
+}
+
 /// Slices of 10 KiB took up to 1.4 times as long, since each has a grant and acknowledgements.
 #[test]
 fn a_long_reduce_on_a_slow_link_is_cut_coarsely() {

@@ -88,6 +88,18 @@ impl<'a> Echo<'a> {
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
     }
 
+    /// The time until all of `peers` have answered an empty message.
+    pub fn round_ns(&self, peers: &[Process]) -> Result<usize, Failure> {
+        let start = Instant::now();
+        for &peer in peers {
+            self.towards(peer).send(CALL, 0)?;
+        }
+        for &peer in peers {
+            self.towards(peer).receive()?;
+        }
+        Ok(nanoseconds(start.elapsed()))
+    }
+
     /// The time that one more empty message keeps its sender. The first of a train is left out: it may have to wake
     /// whatever carries it, which on a virtual machine takes many times as long as the sending.
     pub fn marginal_sending_ns(&self) -> Result<usize, Failure> {

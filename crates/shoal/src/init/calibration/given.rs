@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use shoal_plan::Machine;
 
-use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Signal, Socket};
+use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
 use super::limits::LARGEST_PARAMETER;
 use super::timing::nanoseconds;
 use crate::init::settings::bits_per_second;
@@ -21,12 +21,13 @@ pub enum Parameter {
     Fetch,
     Signal,
     Crowding,
+    Tunnel,
 }
 
 /// How a parameter is spelt, and where it belongs.
 struct Row(Parameter, &'static str, fn(&str) -> Option<usize>, fn(&mut Machine) -> &mut usize);
 
-const ROWS: [Row; 9] = [
+const ROWS: [Row; 10] = [
     Row(Hop, "hop", time_ns, |machine| &mut machine.hop_ns),
     Row(Message, "message", time_ns, |machine| &mut machine.message_ns),
     Row(Link, "link", bytes_per_ms, |machine| &mut machine.link_bytes_per_ms),
@@ -36,6 +37,7 @@ const ROWS: [Row; 9] = [
     Row(Fetch, "fetch", bytes_per_ms, |machine| &mut machine.fetch_bytes_per_ms),
     Row(Signal, "signal", time_ns, |machine| &mut machine.signal_ns),
     Row(Crowding, "crowding", count, |machine| &mut machine.crowding),
+    Row(Tunnel, "tunnel", time_ns, |machine| &mut machine.tunnel_ns),
 ];
 
 fn time_ns(text: &str) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! Measuring the [`Machine`] at start-up, and agreeing on it.
 //!
-//! Process 0 times messages to *echoes*: one on its own node, one on each of the next two, and as many more pairs
+//! Process 0 times messages to *echoes*: one on its own node, one on each of the next few, and as many more pairs
 //! between its node and the next as it takes to fill the link. Everybody else sleeps in
 //! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
 //! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
@@ -20,12 +20,12 @@ use shoal_wire::Process;
 
 use self::echo::Echo;
 pub use self::given::Given;
-use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
+use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
 pub(crate) use self::given::{decode, encode};
 use self::limits::{
-    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
-    LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, USUAL_COPY_BYTES_PER_MS,
-    USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
+    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FEW_NODES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN,
+    LOAD_ROUND_TRIPS, LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, ROUND_PEERS, SLOWEST_SIGNAL_NS,
+    USUAL_COPY_BYTES_PER_MS, USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
 use self::stack::Stack;
 use self::timing::{best, confirmed, least, nanoseconds, preferred, settled, slope, typical, unless_unusual};
@@ -56,6 +56,8 @@ struct Echoes {
     near: Option<Process>,
     far: Option<Process>,
     farther: Option<Process>,
+    /// The peers of a round, each on another node. None if the nodes are few, or if ranks wait for cores and not for messages.
+    round: Vec<Process>,
     /// More senders on its node, each with a receiver on the next. No more than there are cores for.
     pairs: Vec<(Process, Process)>,
     /// How many interfaces a node has. The first so many of its processes each use another.
@@ -67,7 +69,9 @@ impl Echoes {
         let residents = |node| (node < directory.nodes().len()).then(|| directory.residents(node));
         let residents = |node| residents(node).into_iter().flatten();
         let cores = (residents(0).count() / crowding).max(directory.rails());
+        let round_peers = if directory.nodes().len() > FEW_NODES && crowding == 1 { ROUND_PEERS } else { 0 };
         Self {
+            round: (1..=round_peers).filter_map(|node| residents(node).next()).collect(),
             near: residents(0).nth(1),
             far: residents(1).next(),
             farther: residents(2).next(),
@@ -88,7 +92,8 @@ impl Echoes {
 
     fn all(&self) -> BTreeSet<Process> {
         let paired = self.pairs.iter().flat_map(|&(from, to)| [from, to]);
-        [self.near, self.far, self.farther].into_iter().flatten().chain(paired).collect()
+        let singles = [self.near, self.far, self.farther].into_iter().flatten();
+        singles.chain(paired).chain(self.round.iter().copied()).collect()
     }
 }
 
@@ -177,6 +182,9 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
             let sending_ns = |bytes| least(|| Ok(echo.trip(bytes)?.sending_ns));
             Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns(EAGER_BYTES)?, sending_ns(0)?)))
         })?;
+        if !echoes.round.is_empty() && Machine::software_hop_ns(hop_ns) > 0 {
+            fill(&mut known[Tunnel], || tunnel_ns(&echo, &echoes.round))?;
+        }
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);
             known[Burst] = Some(known[Burst].map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
@@ -197,6 +205,18 @@ fn fill(
 
 fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
     Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
+}
+
+/// What each further peer adds to a round trip to the farthest. The sender's own clock shows none of it, since a tunnel
+/// works in another process.
+fn tunnel_ns(echo: &Echo, peers: &[Process]) -> Result<usize, Failure> {
+    // The first round has to open the connections.
+    echo.round_ns(peers)?;
+    let mut farthest_ns = 0;
+    for &peer in peers {
+        farthest_ns = farthest_ns.max(best(|| echo.round_ns(&[peer]))?);
+    }
+    Ok(typical(|| echo.round_ns(peers))?.saturating_sub(farthest_ns) / (peers.len() - 1))
 }
 
 /// One connection fills neither a link that is faster than a core, nor a node's second interface. There, several pairs
