@@ -28,6 +28,16 @@ A hook is a tree of processes that do not load the library, so [the gate](gate.m
 So a *warden*, forked from the keeper, reads the lease's word. It stops the hook's process group while the lease has lapsed, and kills it when the keeper dies.
 Killing at a lapse would be simpler, but a suspension of the job would then run the hook twice. A warden that is paused along with the hook races with it as both wake, which is left.
 
+A test of this failed now and then: the old hook wrote after the job had finished. There were three holes.
+
+| Hole | Mend |
+|---|---|
+| At the end the launcher kills a frozen keeper, and wakes all that is stopped below it, so that filters can finish. That woke the hook too, until the warden had seen the keeper die. This was the failure | The launcher kills what is stopped below a keeper in another process group |
+| Only the warden killed the hook's children, and it may be slow, stopped, or killed with its keeper | The group holds a pipe of the keeper's, with `F_SETSIG` set to `SIGKILL`. The kernel kills it before anyone can learn of the keeper's death |
+| The hook began before its warden was forked. A keeper that was frozen just then left it free for good | The hook's shell first waits for a line from the keeper |
+
+The first guess was the `SIGCONT` that the kernel sends to a stopped group when it is orphaned. But the proxy adopts the hook, and is in the same session.
+
 ## The hook for MITgcm
 
 The prototype counted the `.meta` files that were not empty, and set `nIter0`. Reading the model showed five ways in which that goes wrong.

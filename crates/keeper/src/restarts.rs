@@ -3,8 +3,8 @@
 //! Between two starts of the model, rank 0's keeper runs the user's *hook* to its end once. A further fault before the next start
 //! is part of the same restart. Only if that takes rank 0's keeper before it has reported is the hook begun again, on the spare.
 
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::io::Write;
+use std::process::Command;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
@@ -71,14 +71,19 @@ impl Tally {
     }
 }
 
+/// The hook begins only when its keeper has written a line, by which time it has a warden.
+const ON_CUE: &str = r#"read -r _ && exec /bin/sh -c "$0" < /dev/null"#;
+
 fn run(hook: &str, variables: Variables) -> Result {
+    let (their_cue, mut cue) = std::io::pipe()?;
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", hook]).env_clear().envs(variables).stdin(Stdio::null()).process_group(0);
-    launch::die_with_parent(&mut command);
+    command.args(["-c", ON_CUE, hook]).env_clear().envs(variables).stdin(their_cue);
+    let _lifeline = launch::start_on_lifeline(&mut command)?;
     let failed = |how| Error::Final(format!("the command before the restart, `{hook}`, {how}"));
     let mut shell = command.spawn().map_err(|cause| failed(format!("cannot start: {cause}")))?;
     let group = Pid::from_child(&shell);
-    let outcome = Warden::start(group, link::lease()).map(|_warden| await_end(group));
+    let outcome =
+        Warden::start(group, link::lease()).and_then(|_warden| writeln!(cue).map(|()| await_end(group)));
     // The shell has not been reaped, so the number is still its own.
     let _ = kill_process_group(group, Signal::KILL);
     let status = shell.wait()?;

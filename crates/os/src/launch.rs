@@ -156,6 +156,33 @@ pub fn die_with_parent(command: &mut Command) {
     unsafe { command.pre_exec(arm) };
 }
 
+/// Gives the child a process group of its own, which the kernel kills once the result is closed, as it is when this process ends.
+///
+/// The group inherits one end of a pipe, which is set to answer a hang-up with `SIGKILL`. So no process has to run for that.
+pub fn start_on_lifeline(command: &mut Command) -> io::Result<OwnedFd> {
+    const F_SETSIG: c_int = 10;
+    let (theirs, ours) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+    let theirs = inherited(theirs.as_raw_fd())?;
+    let arm = move || {
+        let group = -getpid().as_raw_pid();
+        for (order, value) in [
+            (libc::F_SETOWN, group),
+            (F_SETSIG, libc::SIGKILL),
+            (libc::F_SETFL, libc::O_ASYNC),
+            (libc::F_SETFD, 0),
+        ] {
+            // SAFETY: each of these takes a number.
+            if unsafe { libc::fcntl(theirs.as_raw_fd(), order, value) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+        Ok(())
+    };
+    // SAFETY: between fork and exec, `arm` makes five system calls and neither allocates nor locks.
+    unsafe { command.process_group(0).pre_exec(arm) };
+    Ok(ours)
+}
+
 /// The one setting of a helper that is a shell. Without it bash, which may be `/bin/sh`, takes a socket on its standard input
 /// for a remote login, and runs the user's `.bashrc`.
 pub const NESTED_SHELL: (&str, &str) = ("SHLVL", "1");

@@ -41,6 +41,9 @@ impl Drop for Warden {
 }
 
 fn watch(parent: Pid, group: Pid, lease: &AtomicU64) -> ! {
+    // A copy here would keep the group's lifeline open. Before Linux 5.9 this fails, which leaves the killing to the warden.
+    // SAFETY: this process uses no descriptor.
+    unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, 0) };
     let _ = process::setpgid(None, None);
     let _ = process::set_parent_process_death_signal(Some(Signal::HUP));
     let (hangup, poll) = (1u64 << (libc::SIGHUP - 1), Timespec::try_from(GATE_POLL).unwrap_or_default());

@@ -151,6 +151,23 @@ fn a_hook_whose_keeper_is_killed_dies_too_and_runs_on_the_spare() {
     outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
 }
 
+/// No process has to be running for that. The warden is the keeper's other child, and is ready once it has a group of its own.
+#[test]
+fn it_dies_though_its_warden_is_stopped() {
+    let trouble = r#"warden=$(pgrep -P $KEEPER | grep -vx $PPID) || exit
+        until [ $(ps -o pgid= -p $warden) = $warden ]; do sleep 0.05; done; kill -STOP $warden
+        setsid sh -c "(until [ -e state.200.0 ]; do sleep 0.05; done; kill -CONT $warden) > /dev/null 2>&1 &"
+        kill -KILL $KEEPER; until [ -e start ]; do sleep 0.05; done; echo stale >> events"#;
+    outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
+}
+
+/// The launcher kills the frozen keeper in the end, and wakes what was stopped with it. This hook would write at once.
+#[test]
+fn the_end_of_the_job_wakes_no_hook_that_is_held() {
+    let trouble = "trap 'echo stale >> events' CONT; kill -STOP $KEEPER; sleep 1000 & wait";
+    outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
+}
+
 #[test]
 fn a_hook_whose_keeper_is_frozen_is_held_and_runs_on_the_spare() {
     let trouble = "kill -STOP $KEEPER; until [ -e start ]; do sleep 0.05; done; echo stale >> events";

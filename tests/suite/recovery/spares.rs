@@ -277,6 +277,7 @@ def model() -> None:
         with open(__file__, 'a') as script:
             script.write(os.environ['EDIT'])
         os.kill(os.getppid(), 9)
+        os.kill(os.getpid(), 9)
     MPI.COMM_WORLD.Barrier()
 shoal_checkpoint.run_resilient(model)
 ";

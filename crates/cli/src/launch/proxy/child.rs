@@ -147,6 +147,14 @@ impl ChildRank {
         // An inner wrapper or a filter may have been stopped with the program, and would never end.
         let helpers = self.pid.filter(|_| self.is_reported_stopped).map(family::descendants_of);
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
+        // But a restart's hook was stopped so that it would never write again. It has a group of its own, below its keeper.
+        let keeper = wrapped.or(self.pid).and_then(Process::find).filter(|it| it.name == KEEPER_NAME);
+        if let Some(keeper) = keeper.filter(|_| self.is_reported_stopped) {
+            let held = family::descendants_of(keeper.pid).into_iter();
+            for member in held.filter(|it| it.is_stopped && it.group != keeper.group) {
+                let _ = kill_process(member.pid, Signal::KILL);
+            }
+        }
         for pid in
             self.pid.filter(|_| self.is_child_stopped || self.is_child_the_program).into_iter().chain(wrapped)
         {
