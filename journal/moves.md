@@ -45,6 +45,7 @@ SIGTERM to one node's launcher moved its ranks, and no death was reported. On a 
 - **The recorder's times only grow.** It scales its ticks anew at each reading, so a commit could panic on a negative difference.
 - **Taking a rank's wait for a core off its computing can only excuse a node.** It also took the others' to nothing, and a lead of 3 read as 16. Now only the suspect's figure is reduced.
 - **The next rebuild excuses whoever a move has lost.** It rebuilds the old communicator, so a recruit that died in the hand-over failed a right job in `MPI_Finalize`. A tester found that. A failed exchange now ends with a shrink.
+- **Every model says why the pass ends.** The first to do so has the others killed. If only those that leave had spoken, their keepers took the reason along: the move was not announced, and its record counted as cut short. A test failed so under load. The exchange now begins by sharing the reason.
 - **A flood is harmless to its sender.** A launcher heard the echo of its own SIGTERM, took it for another's, and gave up the drain.
 
 ## What stands in the way

@@ -19,7 +19,7 @@ use shoal::{Communicator, FailureKind, Rank};
 use crate::handover::{self, Entries};
 use crate::limits::RESERVE_POLL;
 use crate::passes::Keeper;
-use crate::reason::{Kind, Reason};
+use crate::reason::{self, Kind, Reason};
 use crate::votes::Voter;
 use crate::{Error, Hooks, Result, sharing, signals};
 
@@ -125,8 +125,11 @@ impl<'job> Keeper<'job> {
         part: Part,
         is_reversible: bool,
     ) -> shoal::Result<std::result::Result<(), String>> {
-        let hooks = self.hooks;
-        let prospect = self.post.during(None, || prepare(&all, part, hooks).inspect_err(|_| all.revoke()));
+        let (hooks, cause) = (self.hooks, &mut self.cause);
+        let prospect = self.post.during(None, || {
+            // Only the models that leave may have got to say why the pass ends.
+            reason::share(&all, cause).and_then(|()| prepare(&all, part, hooks)).inspect_err(|_| all.revoke())
+        });
         let (failures, loss) =
             self.post.during(None, || Voter { comm: &all, hooks }.any(prospect.is_err().into()))?;
         let outcome = match (prospect, loss) {
@@ -208,7 +211,7 @@ impl<'job> Keeper<'job> {
 /// The job goes on, so a failure that has led back is no longer final.
 fn blame_new_place(reason: Reason) -> Reason {
     match reason.kind {
-        Kind::Purpose => reason,
+        Kind::Echo | Kind::Purpose => reason,
         _ => Reason::new(Kind::Purpose, "back on the old node, since the model has failed on the new one"),
     }
 }

@@ -366,9 +366,7 @@ fn meet(comm: &Communicator, history: &mut History, cause: &mut Option<Reason>) 
     if history.births.is_none() {
         history.births = Some(Births::collect(comm)?);
     }
-    if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
-        *cause = sharing::broadcast(comm, cause, witness)?;
-    }
+    reason::share(comm, cause)?;
     if cause.as_ref().is_some_and(|it| it.kind == Kind::Outage) {
         load_links(comm)?;
     }

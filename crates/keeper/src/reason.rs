@@ -4,8 +4,11 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use serde::{Deserialize, Serialize};
+use shoal::Communicator;
 use shoal::progress::ending::SURVIVOR_STATUS;
 use signal_hook::consts::{SIGABRT, SIGKILL};
+
+use crate::{Result, sharing};
 
 /// Ranks see different things. Of these, a later one is likelier to be the cause of an earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,4 +101,12 @@ pub fn note(reason: &mut Option<Reason>, other: Reason) {
     if reason.as_ref().is_none_or(|it| it.kind < other.kind) {
         *reason = Some(other);
     }
+}
+
+/// Gives all keepers the likeliest cause that any knows. All of them call it.
+pub fn share(comm: &Communicator, cause: &mut Option<Reason>) -> Result {
+    if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
+        *cause = sharing::broadcast(comm, cause, witness)?;
+    }
+    Ok(())
 }
