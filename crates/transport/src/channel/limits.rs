@@ -236,6 +236,9 @@ pub const LOSS_PROBES: u32 = 3;
 /// Each further loss timeout for one frame is so many times as long as the last.
 pub const LOSS_BACKOFF: u64 = 3;
 
+/// Each copy of a datagram that nobody has missed doubles its connection's loss timeout, at most so many times. Each tick halves it again.
+pub const MOST_PATIENCE: u32 = 3;
+
 /// Beyond this round trip there is no loss timer, and so no datagram. The kernel's timer comes as soon.
 pub const LONGEST_PROBED_ROUND_TRIP: Duration = ms(50);
 

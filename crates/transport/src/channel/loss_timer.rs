@@ -18,7 +18,7 @@ use shoal_wire::Process;
 use super::limits::{
     BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONG_ROUND_TRIP, LONGEST_LOSSLESS_TIMEOUT,
     LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF, LOSS_PROBES, LOSS_ROUND_TRIPS, LOSS_TICKS, LOSSLESS_ROUND_TRIPS,
-    LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
+    LOSSY_RESEND_TIMEOUT, MOST_PATIENCE, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
 use super::{Channels, Context, Route};
@@ -129,6 +129,9 @@ pub(super) struct LossTimer {
     started_ns: u64,
     /// How often it has run out since the last frame.
     expiries: u32,
+    /// How often the first timeout is doubled. A halo is acknowledged by the next step's, so where steps wait for longer than the
+    /// timeout, every datagram would be sent twice. That lengthens the steps further.
+    patience: u32,
     /// Its place on the agenda.
     listed_ns: Option<u64>,
 }
@@ -149,6 +152,7 @@ impl LossTimer {
         let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
         let timeout = round_trip.map(|time| cx.loss_clock.timeout(route.lane, time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
+        self.patience = self.patience.saturating_sub(1);
         if route.lane == Lane::Bulk {
             return;
         }
@@ -165,7 +169,14 @@ impl LossTimer {
     #[inline]
     fn due_ns(&self) -> Option<u64> {
         let timeout_ns = self.timeout_ns.filter(|_| self.expiries < LOSS_PROBES)?;
-        Some(self.started_ns + timeout_ns * LOSS_BACKOFF.pow(self.expiries))
+        let factor = if self.expiries == 0 { 1 << self.patience } else { LOSS_BACKOFF.pow(self.expiries) };
+        Some(self.started_ns + timeout_ns * factor)
+    }
+
+    /// The peer has needed a datagram's copy.
+    #[cold]
+    pub fn note_miss(&mut self) {
+        self.patience = 0;
     }
 
     #[inline]
@@ -218,6 +229,8 @@ impl<S> Channel<S> {
                 return;
             }
             self.is_ack_due = true;
+        } else if !open.datagrams.has_missed_lately(cx.running) {
+            open.loss_timer.patience = MOST_PATIENCE.min(open.loss_timer.patience + 1);
         }
         self.flush(cx);
         self.watch(cx);

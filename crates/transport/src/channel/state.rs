@@ -375,6 +375,7 @@ impl<S> Channel<S> {
         }
         if flags & MISSED != 0 {
             open.datagrams.note_miss(cx.running);
+            open.loss_timer.note_miss();
             cx.loss_clock.has_lost = true;
         }
         self.take_ack(cx, ack, is_first_record);

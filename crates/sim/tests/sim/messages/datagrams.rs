@@ -87,6 +87,28 @@ fn a_halo_of_eight_fields_takes_one_packet_each_way() {
 }
 
 #[test]
+fn a_halo_is_not_sent_twice_because_its_answer_takes_a_long_step() {
+    let (mut setup, rounds) = (Setup::new(&Layout::block(&[1; 2]), 1), &Cell::new(0));
+    setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: LIMIT, loss: 0.0 });
+    let mut simulation = Simulation::new(&setup, |caller| async move {
+        let (world, other) = (caller.world().await, 1 - caller.me());
+        for round in 1.. {
+            // The first rank waits for the second for longer than the least loss timeout.
+            caller.compute(Duration::from_micros(800 * caller.me() as u64)).await;
+            let receive = caller.receive(world, Some(other), Some(0), 4096);
+            caller.finish(caller.send(world, other, 0, vec![1; 4096], SendMode::Standard)).await.unwrap();
+            caller.finish(receive).await.unwrap();
+            rounds.set(round);
+        }
+    });
+    run_to(&mut simulation, rounds, 20);
+    let before = simulation.packets().sent;
+    run_to(&mut simulation, rounds, 1020);
+    let packets = simulation.packets().sent - before;
+    assert!(packets < 2 * 1000 + 200, "1,000 exchanges took {packets} packets");
+}
+
+#[test]
 fn batches_of_any_length_keep_their_order_through_loss_resets_and_damage() {
     for seed in 0..30 {
         let (rng, rounds) = (&mut Rng::with_seed(seed), Cell::new(0));

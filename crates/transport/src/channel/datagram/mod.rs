@@ -111,6 +111,10 @@ impl Datagrams {
         }
     }
 
+    pub fn has_missed_lately(&self, running: Duration) -> bool {
+        running < self.jumbos_paused_until
+    }
+
     #[inline]
     pub fn has_early(&self) -> bool {
         !self.early.is_empty()
