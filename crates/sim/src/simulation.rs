@@ -260,6 +260,11 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().refuses_relays = true;
     }
 
+    /// Loses every control packet of a node, or with `None` of none, so that its frames overtake its agent's news.
+    pub fn mute_agent(&mut self, node: Option<usize>) {
+        self.world.borrow_mut().muted_node = node;
+    }
+
     /// Damages frames that a process sends to other nodes.
     pub fn damage(&mut self, process: Process, damage: Damage) {
         self.world.borrow_mut().set_damage(process, Some(damage));

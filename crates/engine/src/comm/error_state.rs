@@ -78,6 +78,18 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// Why the communicator is closed, unless for the loss of a process or a link, which only the agents can judge.
+    pub(crate) fn undisputed_failure(&self) -> Option<Failure> {
+        let failure = self.error_state.comm_error?.failure;
+        let is_loss = failure.cause.loses_messages()
+            || matches!(
+                failure.cause,
+                Cause::NoMajority | Cause::NoQuorum | Cause::Exited | Cause::Unmade { .. }
+            );
+        // A revocation is more than a closing, and follows by the agents.
+        (!is_loss && failure.cause != Cause::Revoked).then_some(failure)
+    }
+
     /// Closes the duplicate that this member has failed to get from the call with this number, for any who did get it.
     pub fn close_lost_duplicate(&mut self, worker: &mut Worker<F>, call: u64, failure: Failure) {
         if self.error_state.first_lost_duplicate.is_some_and(|first| first <= call) {

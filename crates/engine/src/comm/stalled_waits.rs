@@ -435,6 +435,7 @@ impl<F: Fabric> Comm<F> {
             Answer::PeerFailed(failure) if failure.fits(self.peer_table.size()) => {
                 self.fail_peer(worker, from, failure)
             }
+            Answer::Closed(failure) if failure.fits(self.peer_table.size()) => self.close(worker, failure),
             Answer::Waiting(is_waiting) => self.peer_table.channel_mut(from).is_waiting = is_waiting,
             // All that a process still waits for once it has finalized is a report's figures, which are yet to be sent.
             Answer::Departed if self.peer_table.id == CommId::JOB && worker.health.is_finalizing => {}
@@ -456,6 +457,7 @@ impl<F: Fabric> Comm<F> {
                 }
             }
             Answer::PeerFailed(_)
+            | Answer::Closed(_)
             | Answer::Question(_)
             | Answer::Rejected(_)
             | Answer::Query(..)

@@ -298,6 +298,9 @@ impl World {
         let (now, [sender, receiver]) =
             (self.agenda.now(), [from, to].map(|node| self.nodes[node].processes[0]));
         self.agencies[from].sent.count(now);
+        if self.muted_node == Some(from) {
+            return;
+        }
         self.post(sender, receiver, packet.len(), now, || Happening::Control {
             from,
             to,

@@ -157,6 +157,8 @@ pub struct World {
     pub size_limits: FxHashMap<(usize, usize), usize>,
     /// Whether every request to relay is reset.
     pub refuses_relays: bool,
+    /// A node whose control packets are all lost, while its frames pass.
+    pub muted_node: Option<usize>,
     /// When the path from one node to another opens, and when it closes again.
     pub paths: FxHashMap<(usize, usize), (Duration, Duration)>,
     pub tracing: bool,
@@ -207,6 +209,7 @@ impl World {
             cuts,
             black_holes,
             refuses_relays: false,
+            muted_node: None,
             size_limits: FxHashMap::default(),
             paths: FxHashMap::default(),
             tracing: false,

@@ -8,6 +8,9 @@
 //! needs a record: it is enough that the process neither has the communicator nor is making it. What it says
 //! by way of the agents may overtake its frames, so that ends no wait. It only has the asker [ask
 //! again](Answer::Question) by the channel.
+//!
+//! The channel may in turn overtake the agents, which spread a communicator's error. So a process that has left
+//! [says why it was closed](Answer::Closed) first, or a mismatch would be taken for a departure.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +18,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use shoal_agent::control::{AgreementKey, CommKey, Excuse, StallQuery, Topic, decode, digest};
 use shoal_plan::Lane;
-use shoal_wire::{At, CommId, Fabric, FailedCreate, Header, Process, RangeSet, RollCall};
+use shoal_wire::{At, CommId, Fabric, FailedCreate, Failure, Header, Process, RangeSet, RollCall};
 
 use crate::base::limits::{REPORTED_STALLS, STALL_QUERY_TURN, STUCK_LIFE, TOMBSTONES};
 use crate::comm::{Comm, CommState};
@@ -29,6 +32,7 @@ struct Tombstone {
     calls: u64,
     /// How many agreements were decided, and the digest of the last decision.
     agreements: (u64, u32),
+    failure: Option<Failure>,
 }
 
 #[derive(Default)]
@@ -55,7 +59,8 @@ impl Answers {
             self.tombstones.pop_front();
         }
         let (calls, agreements) = (comm.collectives.calls, comm.agreements.record());
-        self.tombstones.push_back(Tombstone { id: comm.peer_table.id, calls, agreements });
+        let failure = comm.undisputed_failure();
+        self.tombstones.push_back(Tombstone { id: comm.peer_table.id, calls, agreements, failure });
     }
 
     fn tombstone(&self, id: CommId) -> Option<&Tombstone> {
@@ -131,9 +136,23 @@ impl<F: Fabric> Engine<F> {
                     _ => self.answers.given.insert(key),
                 };
                 if is_new {
+                    if answer.is_farewell() {
+                        self.tell_why_closed(asker, query.comm.id);
+                    }
                     self.worker.send_answer(asker, query.comm.id, &answer);
                 }
             }
+        }
+    }
+
+    /// Comes before each answer for which `asker` may blame this process's departure.
+    fn tell_why_closed(&mut self, asker: Process, id: CommId) {
+        let failure = match self.comms.get(&id) {
+            Some(comm) => comm.undisputed_failure(),
+            None => self.answers.tombstone(id).and_then(|tombstone| tombstone.failure),
+        };
+        if let Some(failure) = failure {
+            self.worker.send_answer(asker, id, &Answer::Closed(failure));
         }
     }
 
@@ -171,10 +190,9 @@ impl<F: Fabric> Engine<F> {
                 let answers = comm.answer_waiters(worker, &query.askers, is_long);
                 // Without this, a rank that still waits in the failed creation would blame this process.
                 let last = self.failed_creates.back().map(|&last| Answer::FailedCreate(last));
-                let explain = |(asker, answer)| {
-                    let has_left =
-                        matches!(answer, Answer::Departed | Answer::OnlyListening | Answer::AtRest(_));
-                    last.filter(|_| has_left).into_iter().chain([answer]).map(move |answer| (asker, answer))
+                let explain = |(asker, answer): (Process, Answer)| {
+                    let last = last.filter(|_| answer.is_farewell());
+                    last.into_iter().chain([answer]).map(move |answer| (asker, answer))
                 };
                 return answers.into_iter().flat_map(explain).collect();
             }
@@ -287,9 +305,11 @@ impl<F: Fabric> Engine<F> {
                 self.with_comm(id, |comm, worker| comm.hear_answer(worker, rank, lane, answer))
             }
             (None, Answer::Question(None)) if self.is_stranger_for_good(id, false) => {
+                self.tell_why_closed(from, id);
                 self.worker.send_answer(from, id, &Answer::Departed);
             }
             (None, Answer::Question(Some((_, calls)))) if self.is_stranger_for_good(id, calls == 1) => {
+                self.tell_why_closed(from, id);
                 for lane in [Lane::Small, Lane::Bulk] {
                     self.worker.send_answer_on(lane, from, id, &Answer::Drained);
                 }

@@ -52,6 +52,15 @@ pub(crate) enum Answer {
     /// The answer to `Query`: the sender is stuck, and so are all that it has had to ask. Unless that is certain, another
     /// thread of one of them may yet end it.
     Stuck { name: DeadlockProbeName, is_certain: bool },
+    /// The sender is about to say that it has left. The communicator had been closed for this failure.
+    Closed(Failure),
+}
+
+impl Answer {
+    /// Whether it says that the sender has left the communicator, for which the asker may blame it.
+    pub fn is_farewell(&self) -> bool {
+        matches!(self, Self::Departed | Self::OnlyListening | Self::AtRest(_))
+    }
 }
 
 impl<F: Fabric> Worker<F> {

@@ -1,9 +1,10 @@
 //! Members that disagree on the algorithm, or on the order of their calls.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use shoal_engine::{Engine, Error, ErrorKind, Guarding, Subtask};
+use shoal_engine::{Engine, Error, ErrorKind, Guarding, Outcome, Subtask};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -45,6 +46,82 @@ fn an_exchange_that_has_ended_still_contradicts_a_collective_in_its_place() {
         let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
         assert!(error.kind == ErrorKind::Mismatch && error.to_string().contains("neighbourhood"), "{error}");
     });
+}
+
+/// Rank 0 finds a mismatch, and leaves. Its agent is muted for 2 s from then on, so rank 1, which `waits` on another node,
+/// hears of the departure first. After 100 `frees` rank 0 has only a tombstone of the communicator.
+fn assert_no_departure_is_blamed(
+    frees: Option<usize>,
+    finds: impl AsyncFn(&Caller, CommId) -> Error,
+    waits: impl AsyncFn(&Caller, CommId) -> Error,
+) {
+    let (found_at, error) = (Cell::new(None), Cell::new(None));
+    let duplicate = async |caller: &Caller, parent| match caller.run(|engine| engine.duplicate(parent)).await
+    {
+        Ok(Outcome::Created(comm)) => comm,
+        other => panic!("{other:?}"),
+    };
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let (own, comm) =
+            (caller.split(world, caller.me() as u8).await.unwrap(), duplicate(&caller, world).await);
+        if caller.me() == 1 {
+            error.set(Some(waits(&caller, comm).await));
+        } else {
+            assert_eq!(finds(&caller, comm).await.kind, ErrorKind::Mismatch);
+            found_at.set(Some(caller.now()));
+            if let Some(frees) = frees {
+                caller.with(|engine| engine.free(comm));
+                for _ in 0..frees {
+                    let other = duplicate(&caller, own).await;
+                    caller.with(|engine| engine.free(other));
+                }
+                caller.compute(Duration::from_secs(5)).await;
+            }
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let (mut simulation, limit) =
+        (Simulation::new(&Setup::new(&Layout::block(&[1; 2]), 0), program), Duration::from_secs(30));
+    while found_at.get().is_none() {
+        assert!(simulation.step(limit), "rank 0 never finds the mismatch");
+    }
+    simulation.mute_agent(Some(0));
+    while simulation.step(found_at.get().unwrap() + Duration::from_secs(2)) {}
+    simulation.mute_agent(None);
+    simulation.run(limit);
+    let error = error.take().unwrap();
+    assert_eq!(error.kind, ErrorKind::Mismatch, "after {frees:?} frees: {error}");
+}
+
+/// Rank 0 finalizes, or frees the communicator and then so many others.
+const WAYS_TO_LEAVE: [Option<usize>; 3] = [None, Some(0), Some(100)];
+
+#[test]
+fn a_departure_never_overtakes_the_mismatch_of_a_group_and_a_collective() {
+    let barrier = async |caller: &Caller, comm| {
+        caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.unwrap_err()
+    };
+    let make_group = async |caller: &Caller, comm| {
+        let group = caller.select(comm, 0..2);
+        caller.run(|engine| engine.create_from_group(comm, group, 0)).await.unwrap_err()
+    };
+    for frees in WAYS_TO_LEAVE {
+        assert_no_departure_is_blamed(frees, barrier, make_group);
+    }
+}
+
+/// The edge goes one way, so only rank 0 sees the other kind. Rank 1 then waits for it in the next exchange.
+#[test]
+fn a_departure_never_overtakes_the_mismatch_of_two_exchanges() {
+    let receive = async |caller: &Caller, comm| exchange(caller, comm, 0, 0, [&[], &[1]]).await.unwrap_err();
+    let send_and_go_on = async |caller: &Caller, comm| {
+        exchange(caller, comm, 1, 0, [&[0], &[]]).await.unwrap();
+        exchange(caller, comm, 1, 0, [&[], &[0]]).await.unwrap_err()
+    };
+    for frees in WAYS_TO_LEAVE {
+        assert_no_departure_is_blamed(frees, receive, send_and_go_on);
+    }
 }
 
 /// Trades a byte with each neighbour, and returns those that came.
