@@ -23,3 +23,13 @@ No seed or time limit of a fault test was eased. [Earlier changes](changed-tests
 | The simulator's data and habits | Zeroes in one seed of three, and compression in half | As strict. The new habit shifts no other choice of a seed's |
 | The matrix of Fortran buffers, mpi4py's excuses | New excuses for other compilers, and for the binary wheel | As strict for gfortran and for mpi4py from source |
 | `faulty_libfabric.c`, the cipher, conformance, interleavings, a planted bug's context | New signatures and addresses | As strict |
+
+## What was restored
+
+| Test | Now |
+|---|---|
+| The check of a payload | No frame is exempt. A simulated program changes a pending buffer by `Port::spoil`, which checks the payload first, and then holds a guarded one to its new contents. A test makes any other change, and expects the complaint |
+| The oracle's gap | The seed's history is written out, so no change of the protocols can hide it again. The seed itself must still pass |
+| Compression | It stays off by default in the suite, whose patterns would shrink fifty times and load no link. Two more tests have it on: with a pause, and with messages, datatypes and windows |
+| A set-up that fills halos | Its old faults are back. It must end on the right result after exactly one rehearsal, with no warning, as the plain model must |
+| Long hops, and blocking floods | Not restored. The product changed on purpose, so the old demands are false of it. Each test keeps its limit where the old behaviour remains |

@@ -29,6 +29,8 @@ The sizes that were raised (7,000, 4,097 and 8,192 bytes) keep their tests on th
 - The simulator asserts that a payload does not change before its release. A guarded message that goes with its RTS is exempt, even if its program leaves it alone. So that assertion would miss a late release of such a frame. The trials with unmapped buffers above found none.
 - No seed now shows [the oracle's gap](bugs/oracle-misses-a-late-relay.md).
 
+Both have since been [restored](changed-tests-of-batches-and-moves.md#what-was-restored).
+
 ## What the new cipher crate broke
 The full tests found one fault outside the messages. The build script of `ring` watches variables that Cargo sets for a test, such as `CARGO_MANIFEST_DIR`.
 So the README's `make install`, run by a test, built the whole release again and ran out of time. The Makefile now keeps those variables from Cargo.

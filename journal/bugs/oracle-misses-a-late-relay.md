@@ -9,6 +9,7 @@ The error comes 7.2 s later, which keeps the promise. But `last_way_round` count
 
 **Why it stays.** The oracle needs a third state, in which an error is excused and not due. That loosens it, so it needs a soak with planted bugs and a second reader. Neither has been done.
 
-**Test.** `an_error_is_in_time_though_a_relay_comes_and_goes` runs that seed. It failed until batches and credit by need changed the seed's frames, and so its random delays. The oracle is as it was, and no seed is now known to show its gap.
+**Test.** That seed failed until batches and credit by need changed its frames, and so its random delays. Any other would be lost likewise.
+So `nor_is_it_if_the_relay_came_late`, in [detours.rs](../../crates/sim/src/faults/detours.rs), gives the oracle that history written out, and expects the same complaint of 11.4 s. Without the relay's first outage the oracle accepts it.
 
 **An attempt that was undone.** The oracle counted from the last frame that went round the link. An independent reader found that looser: any relayed frame put off the deadline, so a second fault could hide a late error.

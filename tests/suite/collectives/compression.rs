@@ -22,6 +22,21 @@ fn compressed_frames_are_repaired() {
 }
 
 #[test]
+fn compressed_frames_outlast_a_pause() {
+    let faults = "--fault pause:node=1@200ms --fault resume:node=1@700ms";
+    job("land", "for_a_second", "2,1,2").options(faults).run().assert_passed();
+}
+
+#[test]
+fn messages_datatypes_and_windows_are_exact() {
+    for (program, case) in
+        [("messages", "sizes"), ("datatypes", "every_call 700000"), ("one_sided", "transfers")]
+    {
+        job(program, case, "2,1").run().assert_passed();
+    }
+}
+
+#[test]
 fn every_collective_and_any_mix_of_calls_is_exact() {
     job("collectives", "sizes 300000", "3,1,2").run().assert_passed();
     job("mixture", "mixed 10", "2,1,3").run().assert_passed();

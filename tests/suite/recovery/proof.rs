@@ -168,6 +168,9 @@ fn a_counter_that_is_wrong_itself_is_refused() {
 fn a_set_up_that_fills_halos_is_no_step() {
     // The first check has every rank's record, so the loss of a node needs no rehearsal.
     c().assert_proved_at_once("CRASHES=7,17 LOST=2", "commits_first counts_first");
+    // A job whose first fault is that loss needs one, as a plain model does.
+    let run = c().assert_right("CRASHES=17 LOST=1", "commits_first counts_first");
+    assert!(run.stderr.matches(RESTART).count() == 1 && !run.stderr.contains("warning: the"), "{run}");
     c().assert_refused("CRASHES=15", "commits_first counts_first forgets_speed", "height");
 }
 

@@ -203,12 +203,22 @@ impl Port {
     /// Returns whether the source was still held.
     fn let_go_of_source(&mut self, transfer: Transfer) -> bool {
         let Some((memory, offset, header)) = self.unreleased.remove(&transfer.id) else { return false };
-        let checksum = shoal_wire::checksum(&memory.read(offset, header.length()));
-        assert!(
-            checksum == header.payload_checksum || header.is_guarded(),
-            "a payload has changed before its release"
-        );
+        assert_unchanged(&memory, offset, &header);
         true
+    }
+
+    /// Changes the buffer of a pending send, as only a wrong program does. A guarded payload must then keep its new contents
+    /// until its release, and any other is still held to its old ones.
+    pub fn spoil(&mut self, At(memory, offset): At<Memory>, bytes: &[u8]) {
+        let is_spoiled = |it: &&mut (Memory, usize, Header)| it.0.is(memory) && it.2.is_guarded();
+        let mut spoiled = Vec::from_iter(self.unreleased.values_mut().filter(is_spoiled));
+        for (_, start, header) in &spoiled {
+            assert_unchanged(memory, *start, header);
+        }
+        memory.write(offset, bytes);
+        for (_, start, header) in &mut spoiled {
+            *header = header.summed_afresh(&memory.read(*start, header.length()));
+        }
     }
 
     fn next_from_network(&mut self) -> Option<Event<Memory>> {
@@ -291,6 +301,11 @@ impl Port {
         }
         self.gathered.push_back(Event::View(view));
     }
+}
+
+fn assert_unchanged(memory: &Memory, offset: usize, header: &Header) {
+    let checksum = shoal_wire::checksum(&memory.read(offset, header.length()));
+    assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
 }
 
 /// A range in real memory, for the production code that takes no other.

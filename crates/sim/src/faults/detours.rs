@@ -57,3 +57,69 @@ fn last_way_round(history: &History, hosts: &[Host], link: &Incident, ends: [usi
         .max()
         .unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ops::Range;
+
+    use shoal_engine::Error;
+    use shoal_plan::{Call, Layout};
+
+    use super::super::history::{Activity, TeamId, Wait};
+    use super::super::oracles::judge;
+    use super::*;
+    use crate::{Caller, Setup, Simulation};
+
+    fn error_for_a_lost_rank_1(setup: &Setup) -> Error {
+        let error = Cell::new(None);
+        let program = async |caller: Caller| {
+            let barrier = caller.collective(caller.world().await, Call::BARRIER, &[]);
+            error.set(caller.finish(barrier).await.err());
+        };
+        let mut simulation = Simulation::new(setup, program);
+        simulation.kill(1);
+        simulation.run(3 * PROMISED);
+        error.take().expect("the barrier has failed")
+    }
+
+    /// The history of seed 5500930068489 at 8c0cde75, which is written out because any change of the protocols gives a seed
+    /// another. The link from node 0 to node 1 drops large packets from 7.8 s on. At 12.2 s node 2, the only relay, is cut
+    /// off and node 1 loses power. Rank 0 gets its error 7.2 s later. The relay was also cut off during `outage_ms`.
+    fn judge_an_error_after_a_detour(outage_ms: Option<Range<u64>>) {
+        let (setup, at) = (Setup::new(&Layout::block(&[1; 3]), 0), Duration::from_millis);
+        let (mut history, meeting) = (History::new(&setup), (TeamId::whole(0), 0));
+        let cut_off_relay =
+            |span| Incident { fault: Fault::Cut { from: vec![2], to: vec![0, 1], both_ways: true }, span };
+        let bad_link = Fault::BlackHole { from: 0, to: 1, both_ways: false, is_by_size: true };
+        history.incidents.extend(outage_ms.map(|it| cut_off_relay(at(it.start)..at(it.end))));
+        history.incidents.extend([
+            Incident { fault: bad_link, span: at(7800)..Duration::MAX },
+            cut_off_relay(at(12_200)..Duration::MAX),
+            Incident { fault: Fault::PowerOff(vec![1]), span: at(12_200)..Duration::MAX },
+        ]);
+        history.entries.insert(meeting, (0..3).map(|process| (process, at(8000))).collect());
+        let end = Some((at(19_400), Err(error_for_a_lost_rank_1(&setup))));
+        history.waits.push(Wait {
+            process: 0,
+            meeting,
+            activity: Activity::Collective,
+            since: at(8000),
+            end,
+        });
+        mark_detours(&mut history, &[(); 3].map(|()| Host::default()));
+        judge(&history, &[], None, &[]);
+    }
+
+    #[test]
+    fn an_error_is_not_due_while_a_relay_carries_the_data() {
+        judge_an_error_after_a_detour(None);
+    }
+
+    /// A known gap: see journal/bugs/oracle-misses-a-late-relay.md. Once it is mended, expect no panic.
+    #[test]
+    #[should_panic(expected = "an answer came 11.4s after it was due")]
+    fn nor_is_it_if_the_relay_came_late() {
+        judge_an_error_after_a_detour(Some(7000..9300));
+    }
+}

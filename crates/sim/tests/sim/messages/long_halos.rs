@@ -27,7 +27,7 @@ async fn exchange(caller: Caller, sizes: &[usize], spoiled_period: usize, rounds
                 let send =
                     engine.send_with(world, (other, 0, SendMode::Synchronous), data.clone(), Guarding::On);
                 if is_spoiled {
-                    engine.fabric().write(At(&data.memory, data.bytes - 1), &[round as u8]);
+                    engine.fabric().spoil(At(&data.memory, data.bytes - 1), &[round as u8]);
                 }
                 send
             })
@@ -83,6 +83,31 @@ fn one_of_256_kib_leaves_whole_as_it_is_started_and_is_not_copied() {
             assert!(round < 3 || send.has_exposed_its_input(&caller), "round {round}");
             assert!(caller.finish(receive).await.unwrap().1 == [round; BYTES]);
             caller.finish(send).await.unwrap();
+        }
+        caller.run(shoal_engine::Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1; 2]), 0), program).run(LIMIT);
+}
+
+/// The simulator excuses what the program has [spoiled](shoal_sim::fabric::Port::spoil), and no other change.
+#[test]
+#[should_panic(expected = "a payload has changed before its release")]
+fn the_simulator_notices_any_other_change_of_a_guarded_one() {
+    const BYTES: usize = 200_000;
+    let program = async |caller: Caller| {
+        let (world, other) = (caller.world().await, 1 - caller.me());
+        for round in 0..10 {
+            let receive = caller.receive(world, Some(other), Some(0), BYTES);
+            let data = Buffer { bytes: BYTES, memory: Memory::from(vec![round; BYTES]) };
+            let send = caller.with(|engine| {
+                let send =
+                    engine.send_with(world, (other, 0, SendMode::Standard), data.clone(), Guarding::On);
+                engine.fabric().spoil(At(&data.memory, 0), &[100]);
+                engine.fabric().write(At(&data.memory, 1), &[100]);
+                send
+            });
+            _ = caller.finish(receive).await;
+            _ = caller.run(|_| send).await;
         }
         caller.run(shoal_engine::Engine::finalize).await.unwrap();
     };
