@@ -342,6 +342,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A user's operation hung behind a file call](operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](operation-on-another-thread.md)
 - [The simulator's oracle misses a relay that comes late](oracle-misses-a-late-relay.md)
+- [A commit at the top of the loop hid that a rank's record was lost](commit-at-the-top-hid-a-lost-record.md)
 - [A rank's departure overtook its report of a mismatch](departure-overtakes-a-mismatch.md)
 - [An ordered write and another thread's shared write got the same bytes](ordered-beside-shared.md)
 - [A request whose peers have all finalized can wait for `SHOAL_DEADLINE`](orphan_waits_for_the_deadline.md)

@@ -137,7 +137,9 @@ fn an_array_that_stood_still_in_the_record_is_rehearsed_once() {
 
 #[test]
 fn what_only_the_lost_node_forgot_is_found_by_one_rehearsal_in_a_job() {
-    c().assert_refused("CRASHES=17 LOST=1", "forgets_only_on_rank_1", "soil");
+    for habits in ["forgets_only_on_rank_1", "forgets_only_on_rank_1 commits_first"] {
+        c().assert_refused("CRASHES=17 LOST=1", habits, "soil");
+    }
     let run = c().assert_right("CRASHES=7,0,22 LOST=1", "plain");
     assert_eq!([RESTART, "going on from"].map(|text| run.stderr.matches(text).count()), [1, 2], "{run}");
     assert!(!run.stderr.contains("warning: the"), "{run}");
