@@ -64,8 +64,10 @@ struct Echoes {
 
 impl Echoes {
     fn new(directory: &Directory, crowding: usize) -> Self {
-        let residents = |node| (node < directory.nodes().len()).then(|| directory.residents(node));
-        let residents = |node| residents(node).into_iter().flatten();
+        // valgrind takes a flattened `Option` of this iterator for a branch on unset bytes.
+        let nodes = directory.nodes().len();
+        let residents =
+            |node: usize| directory.residents(node.min(nodes - 1)).take_while(move |_| node < nodes);
         let cores = (residents(0).count() / crowding).max(directory.rails());
         Self {
             near: residents(0).nth(1),
