@@ -27,5 +27,5 @@ All use the same wheel of mpi4py, Shoal through MPICH's ABI. A first series gave
 | Writes and mappings | 0 | 4 | 0; 4 |
 | Copies of each message at each end, 16 KiB | 1 | 1 | 1; 1 |
 
-8c0cde75 takes 10,873 inside a node, and fails. The count is above [8,470](request-path.md), which is that of an engine whose lock is still biased to the caller. Only copies by `memcpy` are seen, and not those that sum or store round the cache.
+8c0cde75 takes 10,873 inside a node, and fails. The count is above [8,470](request-path.md), partly since valgrind is so slow that the service thread takes the lock, which ends its bias. Only copies by `memcpy` are seen, and not those that sum or store round the cache.
 Counting the median, or all system calls, would have depended on the load.
