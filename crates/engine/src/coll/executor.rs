@@ -290,6 +290,7 @@ impl<M: Clone> RunningPlan<M> {
                 rounds,
                 locals,
                 is_output_uncached,
+                is_only_strand: is_used.is_power_of_two(),
                 counter: Space::Shared.at(counter_offset(locals, number, local)),
                 round: 0,
                 written: None,
@@ -468,6 +469,7 @@ pub(super) struct StrandState<M> {
     rounds: usize,
     locals: usize,
     is_output_uncached: bool,
+    is_only_strand: bool,
     counter: BufferOffset,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
@@ -711,7 +713,8 @@ impl<M: Clone> StrandState<M> {
                 0
             }
             Step::Await { ref locals, strand, mark } => {
-                if !is_bulk {
+                // In a large call, the time is better spent on another strand.
+                if !is_bulk || self.is_only_strand {
                     self.ready +=
                         self.count_arrived(context, locals.start + self.ready..locals.end, strand, mark)?;
                 }
