@@ -355,8 +355,9 @@ impl<M: Clone> RunningPlan<M> {
     /// Like [`rewind`](Self::rewind), for a plan that the short path can run.
     #[inline(always)]
     pub fn rewind_short(&mut self) {
-        let strand_state = &mut self.strand_states[0];
-        (strand_state.round, strand_state.next, self.unfinished) = (0, 0, 1);
+        if let Some(strand_state) = self.strand_states.first_mut() {
+            (strand_state.round, strand_state.next, self.unfinished) = (0, 0, 1);
+        }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -58,6 +58,10 @@ impl<F: Fabric> ShortCall<'_, F> {
 
 /// If the short path can run a plan: how many of its first steps other ranks may need.
 pub(super) fn needed_steps<M>(strands: &[StrandState<M>], staging_bytes: usize) -> Option<usize> {
+    if strands.is_empty() {
+        // A barrier of one rank.
+        return Some(0);
+    }
     let [StrandState { strand: None, held_sends: None, steps, .. }] = strands else { return None };
     let is_known = |step: &Step| match *step {
         Step::Send { bytes, .. } | Step::PostReceive { bytes, .. } => bytes <= FRAME_BYTES[0],
@@ -121,7 +125,7 @@ impl<F: Fabric> Collectives<F> {
         let spaces = call.spaces(&lane_queue.memory, lane_queue.finished % 2);
         let mut context = Context { worker, peer_table, unexpected, spaces, lane: Lane::Small };
         let RunningPlan { strand_states, needed_steps, .. } = &mut lane_queue.plans[call.plan];
-        let state = &mut strand_states[0];
+        let Some(state) = strand_states.first_mut() else { return Ok(None) };
         while state.next < state.steps.len() {
             if state.perform(&mut context)?.is_none() {
                 return Ok(Some(match state.steps[state.next] {
