@@ -29,3 +29,31 @@ All use the same wheel of mpi4py, Shoal through MPICH's ABI. A first series gave
 
 8c0cde75 takes 10,873 inside a node, and fails. The count is above [8,470](request-path.md), partly since valgrind is so slow that the service thread takes the lock, which ends its bias. Only copies by `memcpy` are seen, and not those that sum or store round the cache.
 Counting the median, or all system calls, would have depended on the load.
+
+## What stands in the way of each target
+
+| Target | Now | Measured cause |
+|---|--:|---|
+| 8 fields of 512 B: 5. Of 4 KiB: 3 | 2.6, 2.0 | [The alarm](batches.md#what-each-part-gains) is 45 of 140 us. Without it the rows would have 3.8 and 2.4. The rest is 64 requests, and sealing and opening 11 or 80 KiB |
+| A neighbourhood call: 2.5 | 1.5 | [The library's work between a read and the next send](bundles.md#what-is-left) |
+| 8 B inside a node: 2,500 instructions | 8,470 | The listing below has no large item |
+| Long halos: 0.8 between nodes, 1.0 inside | 0.6 | The guard's passes and the copy for resending: see [inside](long-halos.md) and [between](with-the-rts.md) |
+| 64 ranks a node: 1.1 | 0.98 | Both make two copies, and the bare program has only 0.9 to 1.3 |
+| Few neighbours: 0.9 | 0.5 | [Plain messages after a sum have 0.66](uneven.md#a-sparse-call-that-plans-nothing) |
+| A flood of blocking sends, 6x4: 0.9 | 0.4 to 0.5 | The receiver, below |
+| A put and flush: 0.9 | 0.58 to 0.71 | 400 instructions, of which the copy is 20. Finding the window twice takes 54, entering twice 60, the epoch and the place 100, and the evidence of membership 25 and a fence |
+
+**Instructions.** Callgrind's counts for one exchange, by the chain of inlined functions. We looked for items to remove, and changed none.
+
+| Four receives | | Four sends | | The wait | |
+|---|--:|---|--:|---|--:|
+| Entry and arguments | 400 | Entry and arguments | 420 | Handles and statuses | 940 |
+| Lock, record and leaving | 470 | Lock, record and leaving | 400 | Results | 490 |
+| Handle | 230 | Outbox, number and header | 680 | Polling and reading the rings | 1,020 |
+| Request and posting | 490 | The ring | 690 | Routing, matching, credit and copy | 1,410 |
+
+Bounds, overflow and generation checks are spread through all of them. Only a design with one record for each request and each peer would halve it, and [that was weighed](request-path.md#what-stands-in-the-way).
+
+**Floods.** 20 senders each make 400 writes in both libraries. Open MPI's flood takes 4.3 to 4.7 ms, which is just those writes, and Intel MPI's 10 to 12. Shoal's takes 8.6 to 12.8.
+On 4x4, with 12 senders, Shoal and Open MPI both take 4.7 to 4.8. There Shoal's receiver makes 196 reads and 24 writes for a flood, and Open MPI's 104 and 4. Reading is 39% of its time, and the library's own code 20%.
+So with 20 senders the receiver is the limit. [Holding blocking sends](batches.md#the-price) would mend it, but only a nonblocking send may be held.
