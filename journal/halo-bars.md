@@ -34,11 +34,11 @@ Counting the median, or all system calls, would have depended on the load.
 
 | Target | Now | Measured cause |
 |---|--:|---|
-| 8 fields of 512 B: 5. Of 4 KiB: 3 | 2.6, 2.0 | [The alarm](batches.md#what-each-part-gains) is 45 of 140 us. Without it the rows would have 3.8 and 2.4. The rest is 64 requests, and sealing and opening 11 or 80 KiB |
+| 8 fields of 512 B: 5. Of 4 KiB: 3 | 2.6, 2.0 | [The alarm](batches.md#what-each-part-gains) is 45 of 140 us. Without it the rows would have 3.8 and 2.4. The rest is the sends, and the path of 64 requests |
 | A neighbourhood call: 2.5 | 1.5 | [The library's work between a read and the next send](bundles.md#what-is-left) |
 | 8 B inside a node: 2,500 instructions | 8,470 | The listing below has no large item |
 | Long halos: 0.8 between nodes, 1.0 inside | 0.6 | The guard's passes and the copy for resending: see [inside](long-halos.md) and [between](with-the-rts.md) |
-| 64 ranks a node: 1.1 | 0.98 | Both make two copies, and the bare program has only 0.9 to 1.3 |
+| 64 ranks a node: 1.1 | 0.98 | At 32 KiB the library is [within 9% of the bare exchange](buffer-pool.md), whose two copies are the limit |
 | Few neighbours: 0.9 | 0.5 | [Plain messages after a sum have 0.66](uneven.md#a-sparse-call-that-plans-nothing) |
 | A flood of blocking sends, 6x4: 0.9 | 0.4 to 0.5 | The receiver, below |
 | A put and flush: 0.9 | 0.58 to 0.71 | 400 instructions, of which the copy is 20. Finding the window twice takes 54, entering twice 60, the epoch and the place 100, and the evidence of membership 25 and a fence |
