@@ -64,6 +64,26 @@ pub fn regions(blocks: Vec<Block>, access: Access) -> Result<Vec<Region>> {
     blocks.into_iter().map(|block| block.region(access)).collect()
 }
 
+/// The one region of blocks that have one basic type and lie end to end, as most programs' do, and the size of that type.
+/// Any others, and so all mistakes, are left to [`regions`].
+pub fn adjacent(blocks: &[Block], access: Access) -> Option<(Region, usize)> {
+    let mut filled = blocks.iter().filter(|block| block.count != 0).peekable();
+    let Some(&&first) = filled.peek() else { return Some((Region::joined([]), 0)) };
+    let size_bytes = datatype::basic(first.datatype)?.size_bytes;
+    let bytes = filled.try_fold(0, |bytes: usize, block| {
+        (block.datatype == first.datatype && block.address == first.address.offset(bytes as isize))
+            .then_some(())?;
+        let block_bytes = usize::try_from(block.count).ok()?.checked_mul(size_bytes)?;
+        // A call's two buffers together must fit an `isize`.
+        bytes.checked_add(block_bytes).filter(|&bytes| bytes <= isize::MAX as usize / 2)
+    })?;
+    let region = match access {
+        Access::Read => first.address.plain_input(bytes),
+        Access::Write => first.address.plain_output(bytes),
+    };
+    Some((region?, size_bytes))
+}
+
 /// The sizes of blocks with these counts, and the sum of the counts.
 pub fn sizes(counts: impl Iterator<Item = Count> + Clone, datatype: Type) -> Result<(Counts, Count)> {
     let add = |sum: Count, count: Count| sum.checked_add(count).filter(|_| count >= 0);

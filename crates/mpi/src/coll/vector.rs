@@ -3,7 +3,7 @@
 
 use std::ffi::c_int;
 
-use shoal::raw::{Action, Flow};
+use shoal::raw::{Action, Call, Flow};
 use shoal_os::Region;
 
 use crate::abi::*;
@@ -119,6 +119,15 @@ fn own_block(block: Block, at_root: Option<&mut Block>) -> Result<Block> {
 
 /// Without blocks to send, the call is in place.
 fn action(flow: Flow, sent: Option<Vec<Block>>, received: Vec<Block>) -> Result<Action> {
+    if let Some(sent) = &sent
+        && let Some((input, sent_size)) = block::adjacent(sent, Access::Read)
+        && let Some((output, received_size)) = block::adjacent(&received, Access::Write)
+    {
+        let sent = sent.iter().map(|block| block.count as usize * sent_size);
+        let counts = sent.chain(received.iter().map(|block| block.count as usize * received_size)).collect();
+        let (call, input, output) = (Call::vector_coll(flow, counts), Some(input), Some(output));
+        return Ok(Action::Collective { call, input, output, operator: None });
+    }
     let inputs = sent.map(|sent| block::regions(sent, Access::Read)).transpose()?;
     let outputs = block::regions(received, Access::Write)?;
     let sizes = inputs.as_ref().unwrap_or(&outputs).iter().chain(&outputs).map(Region::len);
