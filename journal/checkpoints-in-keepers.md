@@ -70,4 +70,4 @@ At 196,608 ranks, choosing partners took 24 MiB in each rank, and the inventory 
 - **Partners** now follow from a line of nodes, and not of ranks: under 100 bytes a node, or 100 KiB on 1,024 nodes (calculated).
 - **The inventory** is an allreduce of one bit for each rank, or 24 KiB, and four bytes for each rank that lacks its own image. Messages from holders to owners would need no bits at all, but an owner cannot know who will write to it.
 
-**Still there:** the copies travel as an alltoallv, whose counts take about 20 MiB a rank at that size. Plain messages would need none, but only collectives are paced beside a step. And the disk has a file for each rank, since each keeper must be able to write its part with no message.
+**Still there:** the copies travel as an alltoallv, whose counts take about 20 MiB a rank at that size. Plain messages would need none, but only collectives are paced beside a step. ([Mended later](listed-counts.md).) And the disk has a file for each rank, since each keeper must be able to write its part with no message.

@@ -1,5 +1,6 @@
 //! The sizes of blocks that are not all alike.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,17 +12,67 @@ pub struct Counts(Option<Arc<Table>>);
 #[derive(Debug, PartialEq, Eq)]
 struct Table {
     digest: u64,
-    /// Where each block starts, and then where the last one ends.
+    /// Where each block starts, and then where the last one ends. If the blocks are `listed`, only those are here.
     offsets: Vec<usize>,
+    /// The numbers of some blocks in ascending order, and then how many there are in all. The others are empty.
+    listed: Option<Vec<usize>>,
+    filled_blocks: usize,
 }
 
 impl Counts {
     /// No blocks.
     pub const NONE: Self = Self(None);
 
+    /// So many blocks, of which only those with these numbers have a size. It takes no memory for the others, and is
+    /// for [vector collectives](crate::Flow) alone.
+    ///
+    /// # Panics
+    /// If a number is not below `blocks`.
+    pub fn listed(blocks: usize, sizes: &BTreeMap<usize, usize>) -> Self {
+        assert!(sizes.keys().all(|&block| block < blocks), "a block that is listed does not exist");
+        Self::new(sizes.values().copied(), Some(sizes.keys().copied().chain([blocks]).collect()))
+    }
+
+    fn new(sizes: impl Iterator<Item = usize>, listed: Option<Vec<usize>>) -> Self {
+        let mut filled_blocks = 0;
+        let ends = sizes.scan(0, |end, bytes| {
+            *end += bytes;
+            filled_blocks += usize::from(bytes > 0);
+            Some(*end)
+        });
+        let offsets: Vec<usize> = std::iter::once(0).chain(ends).collect();
+        let mut hasher = DefaultHasher::new();
+        offsets.hash(&mut hasher);
+        if let Some(listed) = &listed {
+            listed.hash(&mut hasher);
+        }
+        Self(Some(Arc::new(Table { digest: hasher.finish(), offsets, listed, filled_blocks })))
+    }
+
+    fn list(&self) -> Option<&[usize]> {
+        self.0.as_ref()?.listed.as_deref()
+    }
+
     /// The number of blocks.
     pub fn blocks(&self) -> usize {
-        self.offsets().len() - 1
+        self.list().map_or(self.offsets().len() - 1, |listed| listed[listed.len() - 1])
+    }
+
+    /// The number of blocks that are not empty.
+    pub fn filled_blocks(&self) -> usize {
+        self.0.as_ref().map_or(0, |table| table.filled_blocks)
+    }
+
+    /// The numbers of those blocks.
+    pub fn filled(&self) -> impl Iterator<Item = usize> {
+        let filled = self.offsets().windows(2).enumerate().filter(|(_, ends)| ends[0] < ends[1]);
+        filled.map(|(index, _)| self.list().map_or(index, |listed| listed[index]))
+    }
+
+    /// The size of all blocks before this one.
+    #[inline]
+    pub fn start(&self, block: usize) -> usize {
+        self.offsets()[self.list().map_or(block, |listed| listed.partition_point(|&it| it < block))]
     }
 
     /// The size of one block.
@@ -31,17 +82,17 @@ impl Counts {
 
     /// Where one block lies.
     pub fn range(&self, block: usize) -> Range<usize> {
-        self.offsets()[block]..self.offsets()[block + 1]
+        self.start(block)..self.start(block + 1)
     }
 
-    /// Where each block starts, and then where the last one ends.
+    /// Where each block starts, and then where the last one ends. Blocks that are not [listed](Self::listed) are left out.
     pub fn offsets(&self) -> &[usize] {
         self.0.as_ref().map_or(&[0], |table| &table.offsets)
     }
 
     /// The size of all blocks together.
     pub fn total_bytes(&self) -> usize {
-        self.offsets()[self.blocks()]
+        self.offsets()[self.offsets().len() - 1]
     }
 
     /// A hash of the sizes, which is the same in every process.
@@ -54,14 +105,7 @@ impl Counts {
 /// Collects the blocks' sizes, in bytes.
 impl FromIterator<usize> for Counts {
     fn from_iter<Sizes: IntoIterator<Item = usize>>(sizes: Sizes) -> Self {
-        let ends = sizes.into_iter().scan(0, |end, bytes| {
-            *end += bytes;
-            Some(*end)
-        });
-        let offsets: Vec<usize> = std::iter::once(0).chain(ends).collect();
-        let mut hasher = DefaultHasher::new();
-        offsets.hash(&mut hasher);
-        Self(Some(Arc::new(Table { digest: hasher.finish(), offsets })))
+        Self::new(sizes.into_iter(), None)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_plan::{Call, CountExchange, Discord, Flow, Layout, Machine, Plan, Rank};
+use shoal_plan::{Call, CountExchange, Counts, Discord, Flow, Layout, Machine, Plan, Rank};
 
 /// The size of every block of a call.
 #[derive(Clone, Debug)]
@@ -59,6 +59,25 @@ pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> u
     let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| bytes(rank, to));
     let received = senders.clone().filter(|_| receivers.contains(&rank)).map(|from| bytes(from, rank));
     Call::vector_coll(flow, sent.chain(received).collect())
+}
+
+/// The same call, with only its filled blocks [listed](Counts::listed).
+pub fn listed(call: &Call) -> Call {
+    let sizes = call.counts.filled().map(|block| (block, call.counts.bytes(block))).collect();
+    Call { counts: Counts::listed(call.counts.blocks(), &sizes), ..call.clone() }
+}
+
+/// Every rank's plan, if the ranks of its node have few enough blocks to list them.
+pub fn plans_from_listings(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Vec<Option<Plan>> {
+    let plan = |rank| {
+        let exchange = |rank| CountExchange::new(layout, &calls[rank], rank, machine);
+        let ranks = || layout.ranks_on(layout.node_of(rank));
+        let most_blocks = ranks().map(|rank| calls[rank].counts.filled_blocks()).max()?;
+        let listing = |rank| exchange(rank).listing(most_blocks, machine.fetch_bytes_per_ms > 0);
+        let listings = transposed(ranks().map(listing).collect::<Option<_>>()?);
+        Some(exchange(rank).plan_from_listings(&listings[layout.local_of(rank)]).expect("the counts match"))
+    };
+    (0..layout.size()).map(plan).collect()
 }
 
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_engine::Outcome;
-use shoal_plan::{Call, Collective, Flow, Layout, Machine, Reduction, choose};
+use shoal_plan::{Call, Collective, CountExchange, Counts, Flow, Layout, Machine, Reduction, choose};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation, traffic};
 
@@ -161,4 +161,38 @@ fn the_plans_of_a_step_and_a_transpose_are_small_among_196_608_ranks() {
         println!("{:?}: {kib:?} KiB", call.collective);
         assert!(kib.iter().all(|&kib| kib < 256));
     }
+}
+
+/// Every rank sends an image to its partner. The listings that it sends and gets count, and so does the plan of that.
+#[test]
+fn a_checkpoints_copy_takes_little_beyond_the_images_among_196_608_ranks() {
+    const LOCALS: usize = 192;
+    let layout = Arc::new(Layout::block(&[LOCALS; 1024]));
+    let machine = Machine { hop_ns: 50_000, link_bytes_per_ms: 25_000_000, ..Machine::default() };
+    let size = layout.size();
+    let exchange = |rank: usize| {
+        let partner = (rank + size / 2) % size;
+        let counts = Counts::listed(2 * size, &[(partner, 48 << 20), (size + partner, 48 << 20)].into());
+        CountExchange::new(&layout, &Call::vector_coll(Flow::AllToAll, counts), rank, &machine)
+    };
+    let listing = |rank| exchange(rank).listing(2, true).expect("two blocks are few");
+    let for_first = |rank| listing(rank).chunks(listing(0).len() / LOCALS).next().unwrap().to_vec();
+    let listings: Vec<_> = (0..LOCALS).flat_map(for_first).collect();
+    let heap = allocation_counter::measure(|| {
+        let call = Call::new(Collective::Alltoall, size_of_val(&listings[..]) / LOCALS);
+        let prelude = choose(&Arc::new(Layout::block(&[LOCALS])), &call, &machine, None).plan(0);
+        let _buffers = (listing(0), listings.clone(), listings.clone(), vec![0u8; prelude.scratch_bytes]);
+        let plans = [prelude, exchange(0).plan_from_listings(&listings).unwrap()];
+        let mut rounds = Vec::new();
+        for strand in plans.iter().flat_map(|plan| &plan.strands) {
+            let mut steps = Vec::new();
+            for round in 0..strand.rounds() {
+                steps.clear();
+                strand.write_round(round, &mut steps);
+            }
+            rounds.push(steps);
+        }
+    });
+    println!("{} KiB", heap.bytes_max >> 10);
+    assert!(heap.bytes_max < 256 << 10);
 }

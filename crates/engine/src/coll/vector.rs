@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use shoal_plan::{Call, Collective, CountExchange, Layout};
+use shoal_plan::{Call, Collective, CountExchange, Discord, Layout, Plan};
 use shoal_wire::{At, Cause, Fabric, Failure};
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::Invocation;
 use super::executor::RunningPlan;
@@ -22,9 +22,19 @@ pub(super) enum Stage {
     Poll,
     /// Each rank gets a slice of everybody's entries to add up.
     Deal,
-    /// Each rank gets its sums back.
+    /// Each rank gets its sums back, or with no deal before, everybody's listings.
     Return,
     Exchange,
+}
+
+/// What a rank says in the [poll](Stage::Poll).
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Vote {
+    /// A bit for each kept plan.
+    ballot: u64,
+    /// How many of its blocks are not empty.
+    filled_blocks: u64,
 }
 
 /// Memory that is replaced when it is too small.
@@ -56,7 +66,7 @@ pub(super) struct VectorColl<F: Fabric> {
     pub stage: Stage,
     /// This node, as if it were a communicator.
     node: Arc<Layout>,
-    /// The preludes' plans. There are no more than eleven: a poll, and two for each flow and the node's part in it.
+    /// The preludes' plans. They are few: a poll, two for each flow and the node's part in it, and one for each length of listing.
     preludes: Vec<(Call, RunningPlan<F::Region>)>,
     /// The preludes' input, output and scratch.
     stocks: [Stock<F::Region>; 3],
@@ -66,6 +76,8 @@ pub(super) struct VectorColl<F: Fabric> {
     calls: Vec<Option<(Call, bool)>>,
     /// Whether the running call's input is fit to be exposed.
     may_expose: bool,
+    /// Whether the node's ranks list their entries.
+    has_listings: bool,
     oldest: usize,
     /// The index of the running plan, in `preludes` or `kept`.
     current: usize,
@@ -81,6 +93,7 @@ impl<F: Fabric> VectorColl<F> {
             kept: (0..vector_plans(peer_table.size())).map(|_| None).collect(),
             calls: vec![None; vector_plans(peer_table.size())],
             may_expose: false,
+            has_listings: false,
             oldest: 0,
             current: 0,
         }
@@ -114,7 +127,8 @@ impl<F: Fabric> VectorColl<F> {
             kept.as_ref().is_some_and(|(other, may_expose)| (other, *may_expose) == (call, self.may_expose))
         };
         let ballot = self.calls.iter().rev().fold(0, |ballot, kept| ballot << 1 | u64::from(fits(kept)));
-        self.run_prelude(worker, peer_table, Stage::Poll, &[ballot]);
+        let vote = Vote { ballot, filled_blocks: call.counts.filled_blocks() as u64 };
+        self.run_prelude(worker, peer_table, Stage::Poll, vote.as_bytes());
     }
 
     /// Starts the stage after the one that has finished. False if that was the last.
@@ -127,26 +141,51 @@ impl<F: Fabric> VectorColl<F> {
         let machine = worker.config.machine;
         let count_exchange = || CountExchange::new(peer_table.layout(), call, peer_table.rank, &machine);
         match self.stage {
-            Stage::Poll => match self.answer(worker).into_iter().fold(u64::MAX, |all, ballot| all & ballot) {
-                0 => self.run_prelude(worker, peer_table, Stage::Deal, &count_exchange().entries()),
-                ballots => self.exchange(ballots.trailing_zeros() as usize),
-            },
+            Stage::Poll => {
+                let votes: Vec<Vote> = self.answer(worker);
+                if let ballots @ 1.. = votes.iter().fold(u64::MAX, |all, vote| all & vote.ballot) {
+                    self.exchange(ballots.trailing_zeros() as usize);
+                    return Ok(true);
+                }
+                let most_blocks = votes.iter().fold(0, |most, vote| most.max(vote.filled_blocks));
+                let listing = count_exchange().listing(most_blocks as usize, self.may_expose);
+                self.has_listings = listing.is_some();
+                if let Some(listing) = listing {
+                    self.run_prelude(worker, peer_table, Stage::Return, listing.as_bytes());
+                } else {
+                    self.run_prelude(worker, peer_table, Stage::Deal, count_exchange().entries().as_bytes());
+                }
+            }
             Stage::Deal => {
                 let replies = count_exchange().add_up(&self.answer(worker), self.may_expose);
-                self.run_prelude(worker, peer_table, Stage::Return, &replies);
+                self.run_prelude(worker, peer_table, Stage::Return, replies.as_bytes());
             }
+            Stage::Return if self.has_listings => self.keep_and_run(
+                peer_table,
+                call,
+                count_exchange().plan_from_listings(&self.answer(worker)),
+            )?,
             Stage::Return => {
-                let plan = count_exchange().plan(&self.answer(worker));
-                let plan = plan.map_err(|_| peer_table.blame(peer_table.rank, Cause::Counts))?;
-                self.kept[self.oldest] = Some(RunningPlan::new(plan, call, peer_table));
-                self.calls[self.oldest] = Some((call.clone(), self.may_expose));
-                self.exchange(self.oldest);
-                self.oldest = (self.oldest + 1) % self.kept.len();
-                self.trim();
+                self.keep_and_run(peer_table, call, count_exchange().plan(&self.answer(worker)))?
             }
             Stage::Exchange => return Ok(false),
         }
         Ok(true)
+    }
+
+    fn keep_and_run(
+        &mut self,
+        peer_table: &PeerTable,
+        call: &Call,
+        plan: Result<Plan, Discord>,
+    ) -> Result<(), Failure> {
+        let plan = plan.map_err(|_| peer_table.blame(peer_table.rank, Cause::Counts))?;
+        self.kept[self.oldest] = Some(RunningPlan::new(plan, call, peer_table));
+        self.calls[self.oldest] = Some((call.clone(), self.may_expose));
+        self.exchange(self.oldest);
+        self.oldest = (self.oldest + 1) % self.kept.len();
+        self.trim();
+        Ok(())
     }
 
     /// Drops the oldest plans, if there are too many bytes of them. Ranks need not agree on that, since they poll.
@@ -169,15 +208,15 @@ impl<F: Fabric> VectorColl<F> {
         self.running().0.rewind();
     }
 
-    fn run_prelude(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, stage: Stage, words: &[u64]) {
+    fn run_prelude(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, stage: Stage, input: &[u8]) {
         let call = match stage {
-            Stage::Poll => Call::new(Collective::Allgather, size_of_val(words)),
-            _ => Call::new(Collective::Alltoall, size_of_val(words) / self.node.size()),
+            Stage::Poll => Call::new(Collective::Allgather, input.len()),
+            _ => Call::new(Collective::Alltoall, input.len() / self.node.size()),
         };
         let known = self.preludes.iter().position(|prelude| prelude.0 == call);
         (self.stage, self.current) =
             (stage, known.unwrap_or_else(|| self.plan_prelude(worker, peer_table, call)));
-        worker.fabric.write(At(&self.stocks[0].0, 0), words.as_bytes());
+        worker.fabric.write(At(&self.stocks[0].0, 0), input);
         self.running().0.rewind();
     }
 
@@ -193,9 +232,9 @@ impl<F: Fabric> VectorColl<F> {
     }
 
     /// The output of the prelude that has finished.
-    fn answer(&self, worker: &mut Worker<F>) -> Vec<u64> {
+    fn answer<T: Clone + FromBytes + IntoBytes>(&self, worker: &mut Worker<F>) -> Vec<T> {
         let bytes = self.preludes[self.current].0.output_bytes(0, self.node.size());
-        let mut words = vec![0u64; bytes / size_of::<u64>()];
+        let mut words = vec![T::new_zeroed(); bytes / size_of::<T>()];
         worker.fabric.read(At(&self.stocks[1].0, 0), words.as_mut_bytes());
         words
     }

@@ -2,7 +2,8 @@
 //!
 //! Each rank lists the same *entries*: what it expects from each sender, and what it has for each node. Of every entry
 //! it needs the sum over the ranks before it, which is where its bytes start, and the sum over all, which is a length.
-//! The adding is shared out, so the work of a rank is linear in the size of the communicator.
+//! The adding is shared out, so the work of a rank is linear in the size of the communicator. Where all have only
+//! a few blocks, they [list](super::listing) their entries instead.
 //!
 //! Both ends of a run also sum a digest of each pair's count. Any one count that differs changes it, and several do
 //! so unless their 64-bit hashes happen to cancel.
@@ -11,6 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::count_table::{CountTable, LocalRuns, Run};
+use super::listing::{self, Sums};
 use super::route::{LEAST_DIRECT_BYTES, Route, Tally, weight};
 use super::single_copy::{self, Reading, SingleCopy};
 use super::{DIRECT, Flow, Shape};
@@ -69,26 +71,62 @@ impl CountExchange {
 
     /// This rank's entries, in one equal slice for each rank of the node to [add up](Self::add_up).
     pub fn entries(&self) -> Vec<u64> {
-        let PlanBuilder { layout, rank, locals, .. } = &self.builder;
-        let mut entries = vec![0u64; self.tally_entry(0)];
+        let (layout, mut entries) = (&self.builder.layout, vec![0u64; self.tally_entry(0)]);
         let mut add = |entry: usize, word: u64| entries[entry] = entries[entry].wrapping_add(word);
         for node in self.sources.clone() {
-            for (from, block) in layout.ranks_on(node).filter_map(|from| Some((from, self.received(from)?))) {
-                add(from - self.senders.start, self.staged(from, block.clone()).len() as u64);
-                add(self.source_entry(node), digest(from, *rank, block.len()));
-            }
+            layout.ranks_on(node).for_each(|from| self.add_received(node, from, &mut add));
         }
         for node in self.targets.clone() {
-            for (to, block) in layout.ranks_on(node).filter_map(|to| Some((to, self.sent(to)?))) {
-                add(self.target_entry(node), self.staged(to, block.clone()).len() as u64);
-                add(self.target_entry(node) + 1, digest(*rank, to, block.len()));
-            }
+            layout.ranks_on(node).for_each(|to| self.add_sent(node, to, &mut add));
         }
         if self.shape.has_tallies {
             entries.extend(self.tally_entries());
         }
-        entries.resize(entries.len().next_multiple_of(*locals), 0);
+        entries.resize(entries.len().next_multiple_of(self.builder.locals), 0);
         entries
+    }
+
+    /// What this rank tells each rank of the node in place of [`entries`](Self::entries), if that is far shorter and so
+    /// on all of them. None of them has over `most_blocks` blocks that are not empty.
+    pub fn listing(&self, most_blocks: usize, may_expose: bool) -> Option<Vec<u64>> {
+        let PlanBuilder { layout, call, locals, .. } = &self.builder;
+        let words = listing::words(most_blocks);
+        if self.flow != Flow::AllToAll || self.shape.has_tallies || 2 * words * locals > self.tally_entry(0) {
+            return None;
+        }
+        let mut entries = Vec::new();
+        let mut add = |entry: usize, word| entries.push([entry as u64, word]);
+        for block in call.counts.filled() {
+            match block.checked_sub(layout.size()) {
+                None => self.add_sent(layout.node_of(block), block, &mut add),
+                Some(from) => self.add_received(layout.node_of(from), from, &mut add),
+            }
+        }
+        Some(listing::write(words, &entries, self.exposed_offsets(may_expose)))
+    }
+
+    /// This rank's plan, given the [listing](Self::listing) that each rank of the node has for it, end to end.
+    pub fn plan_from_listings(&self, listings: &[u64]) -> Result<Plan, Discord> {
+        let (sums, exposed_offsets) = listing::read(listings, self.builder.local, self.builder.locals);
+        self.plan_from_sums(&sums, &exposed_offsets)
+    }
+
+    /// Calls `add` with each of the two entries of the block from `from` on `node`, and what the block adds to that.
+    #[inline]
+    fn add_received(&self, node: Node, from: Rank, add: &mut impl FnMut(usize, u64)) {
+        if let Some(block) = self.received(from) {
+            add(from - self.senders.start, self.staged(from, block.clone()).len() as u64);
+            add(self.source_entry(node), digest(from, self.builder.rank, block.len()));
+        }
+    }
+
+    /// The same for the block for `to`.
+    #[inline]
+    fn add_sent(&self, node: Node, to: Rank, add: &mut impl FnMut(usize, u64)) {
+        if let Some(block) = self.sent(to) {
+            add(self.target_entry(node), self.staged(to, block.clone()).len() as u64);
+            add(self.target_entry(node) + 1, digest(self.builder.rank, to, block.len()));
+        }
     }
 
     /// Takes the same slice of the entries from each rank of the node, and gives each a reply. That has two words for
@@ -115,17 +153,23 @@ impl CountExchange {
 
     /// This rank's plan, given the reply that each rank of the node has for it, end to end.
     pub fn plan(&self, replies: &[u64]) -> Result<Plan, Discord> {
-        let (replies, mut builder) =
-            (replies.chunks(replies.len() / self.builder.locals), self.builder.clone());
-        let sums: &Vec<[u64; 2]> = &replies.clone().flat_map(|reply| reply.as_chunks().0).copied().collect();
+        let replies = replies.chunks(replies.len() / self.builder.locals);
+        let sums = Sums::All(replies.clone().flat_map(|reply| reply.as_chunks().0).copied().collect());
         let exposed_offsets: Vec<_> = replies.map(|reply| reply[reply.len() - 1]).collect();
-        let (local, single_copy) = self.local(sums, &exposed_offsets)?;
+        self.plan_from_sums(&sums, &exposed_offsets)
+    }
+
+    fn plan_from_sums(&self, sums: &Sums, exposed_offsets: &[u64]) -> Result<Plan, Discord> {
+        let mut builder = self.builder.clone();
+        let (local, single_copy) = self.local(sums, exposed_offsets)?;
         let (node, nodes) = (builder.node, builder.layout.nodes());
         let targets = (1..nodes).map(|shift| (node + shift) % nodes).filter(|to| self.targets.contains(to));
         let sources = (1..nodes).map(|shift| (node + nodes - shift) % nodes);
         let sources = sources.filter(|from| self.sources.contains(from));
-        let mut outgoing: Vec<_> = targets.map(|target| self.outgoing(target, sums)).collect();
-        let mut incoming: Vec<_> = sources.map(|source| self.incoming(source, sums)).collect();
+        // Empty runs that will have no heads need not be held meanwhile. Without tallies none of them is diverted.
+        let counts = |run: &Run| !self.shape.is_sparse || self.shape.has_tallies || run.has_blocks();
+        let mut outgoing: Vec<_> = targets.map(|target| self.outgoing(target, sums)).filter(counts).collect();
+        let mut incoming: Vec<_> = sources.map(|source| self.incoming(source, sums)).filter(counts).collect();
         let direct_targets = self.divert(&mut outgoing, End::Sending, sums);
         let direct_sources = self.divert(&mut incoming, End::Receiving, sums);
         let count_table = CountTable { outgoing, incoming, local, single_copy };
@@ -148,7 +192,7 @@ impl CountExchange {
     }
 
     /// Empties the runs that take the direct route. Returns how long they were, by the node at the other end.
-    fn divert(&self, runs: &mut [Run], end: End, sums: &[[u64; 2]]) -> Vec<Option<usize>> {
+    fn divert(&self, runs: &mut [Run], end: End, sums: &Sums) -> Vec<Option<usize>> {
         let mut direct = vec![None; self.builder.layout.nodes()];
         for run in runs {
             match self.route(run, end, sums) {
@@ -162,7 +206,7 @@ impl CountExchange {
         direct
     }
 
-    fn route(&self, &Run { peer, bytes, .. }: &Run, end: End, sums: &[[u64; 2]]) -> Route {
+    fn route(&self, &Run { peer, bytes, .. }: &Run, end: End, sums: &Sums) -> Route {
         let PlanBuilder { ref layout, locals, .. } = self.builder;
         if !self.shape.has_tallies {
             // With one rank on each node a run is one block, and there is nobody to share its sending with.
@@ -196,7 +240,10 @@ impl CountExchange {
         (0..layout.nodes()).flat_map(of_node).chain((0..layout.size()).map(move |to| bytes(self.sent(to))))
     }
 
-    fn outgoing(&self, node: Node, sums: &[[u64; 2]]) -> Run {
+    fn outgoing(&self, node: Node, sums: &Sums) -> Run {
+        if !sums.may_have(self.target_entry(node)) {
+            return Run { peer: node, ..Run::default() };
+        }
         let ([start, bytes], [_, digest]) =
             (sums[self.target_entry(node)], sums[self.target_entry(node) + 1]);
         Run { peer: node, bytes: bytes as usize, digest, ..self.blocks_for(node, start as usize) }
@@ -213,14 +260,16 @@ impl CountExchange {
         run
     }
 
-    fn incoming(&self, node: Node, sums: &[[u64; 2]]) -> Run {
+    fn incoming(&self, node: Node, sums: &Sums) -> Run {
         let mut run = Run { peer: node, digest: sums[self.source_entry(node)][1], ..Run::default() };
-        self.builder.layout.ranks_on(node).for_each(|from| self.append(&mut run, from, sums));
+        if sums.may_have(self.source_entry(node)) {
+            self.builder.layout.ranks_on(node).for_each(|from| self.append(&mut run, from, sums));
+        }
         run
     }
 
     /// Lengthens a run by all that `from` has for this node.
-    fn append(&self, run: &mut Run, from: Rank, sums: &[[u64; 2]]) {
+    fn append(&self, run: &mut Run, from: Rank, sums: &Sums) {
         if self.senders.contains(&from) {
             let [start, bytes] = sums[from - self.senders.start];
             let block = self.received(from).map(|block| self.staged(from, block));
@@ -230,7 +279,7 @@ impl CountExchange {
     }
 
     /// The blocks that stay on the node. `exposed_offsets` has a word from each rank of the node.
-    fn local(&self, sums: &[[u64; 2]], exposed_offsets: &[u64]) -> Result<(LocalRuns, SingleCopy), Discord> {
+    fn local(&self, sums: &Sums, exposed_offsets: &[u64]) -> Result<(LocalRuns, SingleCopy), Discord> {
         let PlanBuilder { ref layout, rank, node, local, locals, .. } = self.builder;
         if !self.sources.contains(&node) || !self.targets.contains(&node) {
             return Ok(Default::default());
@@ -300,7 +349,7 @@ impl CountExchange {
         (self.flow.receivers(layout.size()).contains(rank) && self.senders.contains(&from)).then(|| {
             let first = self.flow.sent_blocks(call.counts.blocks());
             let (block, start) =
-                (call.counts.range(first + from - self.senders.start), call.counts.offsets()[first]);
+                (call.counts.range(first + from - self.senders.start), call.counts.start(first));
             block.start - start..block.end - start
         })
     }

@@ -19,9 +19,11 @@ mod balance;
 mod count_exchange;
 mod count_table;
 mod heads;
+mod listing;
 mod local;
 mod route;
 mod single_copy;
+mod slabs;
 mod stream;
 
 use std::ops::Range;
@@ -84,7 +86,7 @@ impl Flow {
 
     /// The size of all that a rank with these counts sends.
     pub fn sent_bytes(self, counts: &Counts) -> usize {
-        counts.offsets()[self.sent_blocks(counts.blocks())]
+        counts.start(self.sent_blocks(counts.blocks()))
     }
 }
 

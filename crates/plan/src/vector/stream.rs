@@ -4,12 +4,12 @@
 //! order, and among equals in shifted order. So the heaviest link is busy from start to end, and since the order is one
 //! for all nodes, no two wait for each other. A node's *slab indices* number its slabs in that order, each way.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use super::count_table::Run;
+use super::slabs::{Slab, Slabs};
 use super::{STREAM, Shape};
-use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one, cut, stride};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one};
 use crate::hold::Hold;
 use crate::limits::LINE_BYTES;
 use crate::stream::{RING_WINDOWS, WIDENINGS, WIDEST_WINDOWS, widened};
@@ -26,26 +26,17 @@ const UNPACK: usize = STREAM + 4;
 const DATA_TAG: u8 = 2;
 const GRANT_TAG: u8 = 3;
 
-struct Slab {
-    run: usize,
-    /// Its number among the messages of its run.
-    index: usize,
-    part: Range<usize>,
-    /// The bytes of this and all earlier slabs.
-    sum_bytes: usize,
-}
-
 /// A node's slabs in one direction.
 struct Way {
     builder: PlanBuilder,
     shape: Shape,
     runs: Vec<Run>,
-    slabs: Vec<Slab>,
+    slabs: Slabs,
     ring: Ring,
     hold: Hold,
     /// The indices of the slabs in which this rank has bytes, and those that it leads.
-    handled: Vec<usize>,
-    led: Vec<usize>,
+    handled: Box<[u32]>,
+    led: Box<[u32]>,
 }
 
 pub(super) fn strands(
@@ -68,8 +59,8 @@ type Write = fn(&Way, usize, &mut Vec<Step>);
 
 impl Way {
     fn new(builder: &mut PlanBuilder, shape: Shape, runs: Vec<Run>) -> Self {
-        let slabs = slabs_in_order(shape, &runs);
-        let slot_bytes = slabs.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
+        let slabs = Slabs::new(shape, &runs);
+        let slot_bytes = slabs.most_bytes();
         let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(shape.ring_bytes);
         let depth = (ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slabs.len());
         let (ring, hold) = (builder.ring(depth, slot_bytes), Hold::new(depth, slabs.len()));
@@ -80,28 +71,28 @@ impl Way {
             slabs,
             ring,
             hold,
-            handled: Vec::new(),
-            led: Vec::new(),
+            handled: Box::default(),
+            led: Box::default(),
         };
-        let has_bytes = |slab: &Slab| way.runs[slab.run].touches(slab.part.clone());
-        way.handled = (0..way.slabs.len()).filter(|&slab_index| has_bytes(&way.slabs[slab_index])).collect();
-        way.led =
-            (0..way.slabs.len()).filter(|&slab_index| way.leader(slab_index) == builder.local).collect();
+        let has_bytes = |slab: Slab| way.runs[slab.run].touches(slab.part);
+        let indices = 0..u32::try_from(way.slabs.len()).expect("no node has the memory for more");
+        way.handled = indices.clone().filter(|&it| has_bytes(way.slabs.at(it as usize))).collect();
+        way.led = indices.filter(|&it| way.leader(it as usize) == builder.local).collect();
         way
     }
 
     fn leading(self: &Arc<Self>, write: Write) -> Strand {
         let way = self.clone();
-        Strand::repeat(self.led.len(), move |round, steps| write(&way, way.led[round], steps))
+        Strand::repeat(self.led.len(), move |round, steps| write(&way, way.led[round] as usize, steps))
     }
 
     /// A strand whose counter is the index of the first slab that it has yet to handle, so nobody waits for it without
     /// cause.
     fn handling(self: &Arc<Self>, write: Write) -> Strand {
-        let (way, rounds) = (self.clone(), if self.slabs.is_empty() { 0 } else { self.handled.len() + 1 });
+        let (way, rounds) = (self.clone(), if self.slabs.len() == 0 { 0 } else { self.handled.len() + 1 });
         Strand::repeat(rounds, move |round, steps| {
-            round.checked_sub(1).inspect(|&index| write(&way, way.handled[index], steps));
-            let mark = way.handled.get(round).copied().unwrap_or(way.slabs.len());
+            round.checked_sub(1).inspect(|&index| write(&way, way.handled[index] as usize, steps));
+            let mark = way.handled.get(round).map_or(way.slabs.len(), |&it| it as usize);
             steps.extend((mark > 0).then_some(Step::Signal { mark }));
         })
     }
@@ -112,19 +103,19 @@ impl Way {
                 self.awaiting(SEND, self.hold.releasing(earlier, |slab_index| self.leader(slab_index))),
             );
         }
-        let slab = &self.slabs[slab_index];
-        self.runs[slab.run].pack(slab.part.clone(), self.ring.slot(slab_index), steps);
+        let slab = self.slabs.at(slab_index);
+        self.runs[slab.run].pack(slab.part, self.ring.slot(slab_index), steps);
     }
 
     fn send(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let (to, from, bytes) =
-            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
+            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs.at(slab_index).part.len());
         steps.push(self.builder.await_all(PACK, slab_index + 1));
         steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier, 0)));
         steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
         steps.push(Step::Send { to, tag: DATA_TAG, from, bytes });
         steps.extend(self.hold.release_after(slab_index, |other| {
-            (self.leader(other) == self.builder.local).then(|| self.slabs[other].part.len())
+            (self.leader(other) == self.builder.local).then(|| self.slabs.at(other).part.len())
         }));
         steps.push(Step::Signal { mark: slab_index + 1 });
     }
@@ -140,7 +131,7 @@ impl Way {
     /// A slab is granted only once its receive is posted, so one that overtakes others still goes straight to its slot.
     fn grant(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let (from, to, bytes) =
-            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
+            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs.at(slab_index).part.len());
         steps.extend(
             self.ring.predecessor(slab_index).map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
         );
@@ -166,15 +157,14 @@ impl Way {
 
     fn unpack(&self, slab_index: usize, steps: &mut Vec<Step>) {
         steps.push(self.awaiting(RECEIVE, slab_index));
-        let slab = &self.slabs[slab_index];
-        self.runs[slab.run].unpack(slab.part.clone(), self.ring.slot(slab_index), steps);
+        let slab = self.slabs.at(slab_index);
+        self.runs[slab.run].unpack(slab.part, self.ring.slot(slab_index), steps);
     }
 
     /// The slab that must have arrived, if at most `window_bytes` are to be under way once slab `slab_index` is.
     fn before(&self, slab_index: usize, window_bytes: usize) -> Option<usize> {
-        let arrived_bytes = self.slabs[slab_index].sum_bytes.checked_sub(window_bytes + 1)?;
-        Some(self.slabs.partition_point(|slab| slab.sum_bytes <= arrived_bytes))
-            .filter(|&old| old < slab_index)
+        let arrived_bytes = self.slabs.at(slab_index).sum_bytes.checked_sub(window_bytes + 1)?;
+        Some(self.slabs.within(arrived_bytes)).filter(|&old| old < slab_index)
     }
 
     fn awaiting(&self, strand: usize, slab_index: usize) -> Step {
@@ -186,36 +176,14 @@ impl Way {
     }
 
     fn leader(&self, slab_index: usize) -> usize {
-        let Slab { run, index, .. } = self.slabs[slab_index];
+        let Slab { run, index, .. } = self.slabs.at(slab_index);
         let Run { peer, spared: [spared, _], .. } = self.runs[run];
         self.shape.leader(&self.builder.layout, self.builder.node, peer, index, spared)
     }
 
     fn counterpart(&self, slab_index: usize) -> Rank {
-        let Slab { run, index, .. } = self.slabs[slab_index];
+        let Slab { run, index, .. } = self.slabs.at(slab_index);
         let Run { peer, spared: [_, spared], .. } = self.runs[run];
         self.shape.counterpart(&self.builder, peer, index, spared)
     }
-}
-
-/// The slabs of all runs, in the order in which they are due.
-fn slabs_in_order(shape: Shape, runs: &[Run]) -> Vec<Slab> {
-    let mut slabs = Vec::new();
-    for (run, &Run { bytes, .. }) in runs.iter().enumerate() {
-        let rest_bytes = bytes.saturating_sub(shape.head_bytes);
-        let count = rest_bytes.div_ceil(shape.slab_bytes);
-        let (stride, mut position) = (stride(count), 0);
-        for number in 0..count {
-            let part = cut(rest_bytes, count, position);
-            let part = shape.head_bytes + part.start..shape.head_bytes + part.end;
-            slabs.push(((number << 32) / count, Slab { run, index: number + 1, part, sum_bytes: 0 }));
-            position = (position + stride) % count;
-        }
-    }
-    slabs.sort_by_key(|&(due, _)| due);
-    let with_sum = |sum_bytes: &mut usize, (_, slab): (usize, Slab)| {
-        *sum_bytes += slab.part.len();
-        Some(Slab { sum_bytes: *sum_bytes, ..slab })
-    };
-    slabs.into_iter().scan(0, with_sum).collect()
 }

@@ -1,9 +1,10 @@
 //! Transfers that own their buffers, and so may go on beyond any scope.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shoal_os::{Bytes, Loan, Region};
-use shoal_plan::{Flow, Rank};
+use shoal_plan::{Call, Counts, Flow, Rank};
 
 use super::Communicator;
 use crate::Result;
@@ -24,20 +25,26 @@ impl<'job> Communicator<'job> {
     /// # Panics
     /// If a rank does not exist.
     pub fn ship<B: Bytes>(&self, sends: Vec<(Rank, Arc<B>)>, receives: Vec<(Rank, B)>) -> Shipment<'job, B> {
-        let [mut inputs, mut outputs] = [(); 2].map(|()| vec![Vec::new(); self.size()]);
-        for (to, block) in sends {
-            inputs[to].push(Region::sharing(block));
-        }
+        let (size, mut sizes) = (self.size(), BTreeMap::new());
+        let mut inputs = Vec::from_iter(sends.into_iter().map(|(to, block)| (to, Region::sharing(block))));
+        let mut outputs = Vec::new();
         let mut spaces = Vec::new();
         for (from, space) in receives {
             let (loan, region) = Loan::new(space);
-            outputs[from].push(region);
+            outputs.push((from, region));
             spaces.push(loan);
         }
-        let [inputs, outputs] =
-            [inputs, outputs].map(|ranks| ranks.into_iter().map(Region::joined).collect());
+        for (first, blocks) in [(0, &mut inputs), (size, &mut outputs)] {
+            blocks.sort_by_key(|&(rank, _)| rank);
+            for (rank, region) in blocks {
+                assert!(*rank < size, "there is no rank {rank}");
+                *sizes.entry(first + *rank).or_default() += region.len();
+            }
+        }
+        let call = Call::vector_coll(Flow::AllToAll, Counts::listed(2 * size, &sizes));
+        let [input, output] = [inputs, outputs].map(|it| Some(Region::joined(it.into_iter().map(|it| it.1))));
         let request =
-            self.raw.start_on_own_memory(Action::vector_coll(Flow::AllToAll, Some(inputs), outputs));
+            self.raw.start_on_own_memory(Action::Collective { call, input, output, operator: None });
         Shipment { job: self.job, request, spaces }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind};
-use shoal_plan::{Call, Collective, Flow, Layout, Machine};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine, Plan};
 use shoal_sim::cases::{Placement, narrow_machine, with_single_copy};
 use shoal_sim::checker::{self, Proof};
 use shoal_sim::fabric::Hardware;
@@ -59,6 +59,73 @@ fn plans_that_lend_are_right_too() {
         prove(layout.clone(), &traffic, &machine) != prove(layout, &traffic, &Machine::default())
     };
     assert!((0..600u64).into_par_iter().filter(|&seed| exposes(seed)).count() > 50);
+}
+
+/// A few nodes or many, whose ranks each send up to three blocks: anywhere, on their own node, or to themselves.
+fn sparse_case(rng: &mut Rng) -> (Layout, Traffic) {
+    let sizes: Vec<_> = (0..rng.usize(3..40)).map(|_| rng.usize(1..=3)).collect();
+    let layout = if rng.bool() { Layout::block(&sizes) } else { Layout::cyclic(&sizes) };
+    let mut traffic = Traffic::new(Flow::AllToAll, layout.size(), |_, _| 0);
+    let (most_blocks, most_bytes) = (rng.usize(1..=3), [100, 50_000, 500_000][rng.usize(..3)]);
+    for (from, row) in traffic.bytes.iter_mut().enumerate() {
+        for _ in 0..rng.usize(..=most_blocks) {
+            let near = layout.rank_at(layout.node_of(from), 0);
+            row[if rng.u8(..4) == 0 { near } else { rng.usize(..layout.size()) }] = rng.usize(..most_bytes);
+        }
+    }
+    (layout, traffic)
+}
+
+#[test]
+fn listing_a_few_blocks_gives_the_same_plan_as_adding_up_all() {
+    let steps = |plan: &Plan| {
+        let mut strands = vec![Vec::new(); plan.strands.len()];
+        for (strand, steps) in plan.strands.iter().zip(&mut strands) {
+            (0..strand.rounds()).for_each(|round| strand.write_round(round, steps));
+        }
+        (strands, plan.scratch_bytes, plan.shared_bytes, plan.staging_bytes)
+    };
+    let compare = |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let ((layout, traffic), machine) = (sparse_case(rng), with_single_copy(narrow_machine(8192)));
+        let calls: Vec<_> = (0..layout.size()).map(|rank| traffic.call(rank)).collect();
+        let layout = Arc::new(layout);
+        let added = traffic::plans(&layout, &calls, &machine).unwrap();
+        let calls = if rng.bool() { calls.iter().map(traffic::listed).collect() } else { calls };
+        let listed = traffic::plans_from_listings(&layout, &calls, &machine);
+        let pairs = added.iter().zip(&listed).filter_map(|(added, listed)| Some((added, listed.as_ref()?)));
+        pairs.map(|(added, listed)| assert!(steps(added) == steps(listed), "seed {seed}")).count()
+    };
+    assert!((0..300u64).into_par_iter().map(compare).sum::<usize>() > 3000);
+}
+
+/// Some nodes list and others add up, as their own ranks' blocks allow.
+#[test]
+fn the_engine_gives_the_reference_for_a_few_blocks_and_finds_a_wrong_count() {
+    (0..100u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (layout, traffic) = sparse_case(rng);
+        let (inputs, mut wrong) = (random_inputs(&traffic, rng), traffic.clone());
+        let victim = rng.usize(..layout.size());
+        wrong.bytes[rng.usize(..layout.size())][victim] += 1;
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            for call in [traffic.call(rank), traffic::listed(&traffic.call(rank))] {
+                let (_, output) = caller.finish(caller.collective(world, call, &inputs[rank])).await.unwrap();
+                assert!(output == traffic.output(&inputs, rank), "seed {seed}: rank {rank} is wrong");
+            }
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+            caller.compute(Duration::from_millis(100)).await;
+            let call = traffic::listed(&if rank == victim { &wrong } else { &traffic }.call(rank));
+            let input = vec![0; call.input_bytes(rank, layout.size())];
+            let is_self = rank == victim && input.len() != inputs[rank].len();
+            let result = caller.finish(caller.collective(world, call, &input)).await;
+            assert!(rank != victim || is_self || result.is_err(), "seed {seed}");
+        };
+        let hardware = Hardware { single_copy: true, ..Hardware::default() };
+        let machine = with_single_copy(Machine::default());
+        Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program).run(LIMIT);
+    });
 }
 
 #[test]
