@@ -82,6 +82,11 @@ pub fn plans_from_listings(layout: &Arc<Layout>, calls: &[Call], machine: &Machi
 
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
 pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
+    let tallies = || (0..layout.size()).map(|rank| CountExchange::new(layout, &calls[rank], rank, machine));
+    let summaries: Option<Vec<_>> = tallies().map(|tally| tally.summary()).collect();
+    if let Some(summaries) = summaries.filter(|summaries| CountExchange::packs(summaries)) {
+        return tallies().map(|tally| tally.packed_plan(&summaries)).collect();
+    }
     let of_node = |node| {
         let tallies: Vec<_> = layout
             .ranks_on(node)

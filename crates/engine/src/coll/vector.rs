@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use shoal_plan::{Call, Collective, CountExchange, Discord, Layout, Plan};
+use shoal_plan::{Call, Collective, CountExchange, Discord, Layout, Plan, Summary};
 use shoal_wire::{At, Cause, Fabric, Failure};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -19,6 +19,7 @@ const WORDS_PER_COUNT: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     /// Each rank says which of the kept plans were made for the counts that it has now. If all name one, it serves.
+    /// On a single node, their summaries may be enough to make a plan.
     Poll,
     /// Each rank gets a slice of everybody's entries to add up.
     Deal,
@@ -35,6 +36,7 @@ struct Vote {
     ballot: u64,
     /// How many of its blocks are not empty.
     filled_blocks: u64,
+    summary: Summary,
 }
 
 /// Memory that is replaced when it is too small.
@@ -78,6 +80,8 @@ pub(super) struct VectorColl<F: Fabric> {
     may_expose: bool,
     /// Whether the node's ranks list their entries.
     has_listings: bool,
+    /// Whether the votes have summaries.
+    has_summaries: bool,
     oldest: usize,
     /// The index of the running plan, in `preludes` or `kept`.
     current: usize,
@@ -94,6 +98,7 @@ impl<F: Fabric> VectorColl<F> {
             calls: vec![None; vector_plans(peer_table.size())],
             may_expose: false,
             has_listings: false,
+            has_summaries: false,
             oldest: 0,
             current: 0,
         }
@@ -127,7 +132,11 @@ impl<F: Fabric> VectorColl<F> {
             kept.as_ref().is_some_and(|(other, may_expose)| (other, *may_expose) == (call, self.may_expose))
         };
         let ballot = self.calls.iter().rev().fold(0, |ballot, kept| ballot << 1 | u64::from(fits(kept)));
-        let vote = Vote { ballot, filled_blocks: call.counts.filled_blocks() as u64 };
+        let summary =
+            CountExchange::new(peer_table.layout(), call, peer_table.rank, &worker.config.machine).summary();
+        self.has_summaries = summary.is_some();
+        let filled_blocks = call.counts.filled_blocks() as u64;
+        let vote = Vote { ballot, filled_blocks, summary: summary.unwrap_or_default() };
         self.run_prelude(worker, peer_table, Stage::Poll, vote.as_bytes());
     }
 
@@ -145,6 +154,11 @@ impl<F: Fabric> VectorColl<F> {
                 let votes: Vec<Vote> = self.answer(worker);
                 if let ballots @ 1.. = votes.iter().fold(u64::MAX, |all, vote| all & vote.ballot) {
                     self.exchange(ballots.trailing_zeros() as usize);
+                    return Ok(true);
+                }
+                let summaries: Vec<_> = votes.iter().map(|vote| vote.summary).collect();
+                if self.has_summaries && CountExchange::packs(&summaries) {
+                    self.keep_and_run(peer_table, call, count_exchange().packed_plan(&summaries))?;
                     return Ok(true);
                 }
                 let most_blocks = votes.iter().fold(0, |most, vote| most.max(vote.filled_blocks));
