@@ -49,7 +49,11 @@ It then weighs the rank after a sleep, with no call in between.
 **That test fails on starved cores.** With eight of its jobs on two cores, 10 of 40 had over 16 faults in their best sum (534e97cc, measured). The weight was always within its limit.
 We guessed that the timer rang between slow sums. It did not: the sums took 1 to 40 ms, and a rank had much the same 27 to 300 faults in each.
 A trace of `malloc` found them in the outbox's copies for resending, and in the pool for unexpected data. Both pools are bounded, and free at once what they cannot hold.
-Presumably a peer that waits for a core acknowledges late, or runs ahead, so that more is held at a time. That costs time and nothing else, and the test is unchanged.
+Presumably a peer that waits for a core acknowledges late, or runs ahead, so that more is held at a time. That costs time and nothing else.
+
+At 63481701, 9 of 40 failed in the same way (measured). With a barrier before each sum 1 of 40 did, so ranks that run ahead are most of it. With 200 sums in place of 20 none did, so the state passes.
+Either change would have asked less of the library. The test keeps its sums and its limit, and now has the machine to itself. The starved case is [a known issue](../tests/known/starved_sums_touch_fresh_pages).
+Larger pools would mend it, but the 4 MiB of a rank have no room.
 
 **Tried and not taken:** one fence for each run of uncached copies, in place of one for each block. A bare C loop with blocks of 1,536 bytes
 went from 7 to between 11 and 15 GB/s, but a transpose of 16 MiB on 2x8 showed nothing above the noise of a loaded machine. It was [taken later](transposes.md).

@@ -18,4 +18,4 @@ Case: `launcher_of_another_build_loses_survivors`. Found by a model that wrote n
 - Status 0 would have no evidence. That library says the same to its launcher whether it has recovered from a loss or has ignored it.
 - A refusal would stop every program that is linked with 0.1.0 and runs right.
 
-A program that is linked again gets 0.
+A program that is linked again gets 0. The old one's status is listed as [a known issue](../../tests/known/old_library_recovers_with_status_137).
