@@ -79,6 +79,17 @@ impl Job {
         self
     }
 
+    /// Gives the job the default, by which it compresses if start-up finds its links slow. A new job has that off.
+    pub fn may_compress(mut self) -> Self {
+        self.environment.retain(|(name, _)| name != "SHOAL_COMPRESSION");
+        self
+    }
+
+    /// Says that the links are slow, so that the job compresses whatever start-up would have measured.
+    pub fn compressing(self) -> Self {
+        self.may_compress().env("SHOAL_MACHINE", "link=2500mbit,hop=50us")
+    }
+
     /// Confines the job to the first `count` of the cores that the test may use, which no other job then gets.
     pub fn cores(mut self, count: usize) -> Self {
         let cores: Vec<_> = allowed_cores().take(count).collect();

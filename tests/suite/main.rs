@@ -31,15 +31,29 @@ const SHAPES: [(&str, &str); 7] = [
     ("1,5,2,3", "random:11"),
 ];
 
+/// With every setting at its default.
 #[track_caller]
 fn passes_on(layout: &str, placement: &str, program: &str, case: &str) {
+    Program::test(program).job(case).layout(layout).place(placement).may_compress().run().assert_passed();
+}
+
+/// For a case that measures its memory, which must not depend on how fast start-up has found the links.
+#[track_caller]
+fn passes_uncompressed_on(layout: &str, placement: &str, program: &str, case: &str) {
     Program::test(program).job(case).layout(layout).place(placement).run().assert_passed();
 }
 
+/// By default the measured link decides on compression. So one shape always has it, and one never.
 #[track_caller]
 fn passes_on_every_shape(program: &str, case: &str) {
     for (layout, placement) in SHAPES {
-        passes_on(layout, placement, program, case);
+        let job = Program::test(program).job(case).layout(layout).place(placement);
+        let job = match layout {
+            "4,1,2" => job.compressing(),
+            "3x3" => job,
+            _ => job.may_compress(),
+        };
+        job.run().assert_passed();
     }
 }
 

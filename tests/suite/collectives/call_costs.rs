@@ -2,7 +2,7 @@
 
 use shoal_tests::Program;
 
-use crate::passes_on;
+use crate::{passes_on, passes_uncompressed_on};
 
 #[test]
 fn the_cost_of_a_tag_for_each_message_does_not_grow_with_their_square() {
@@ -32,5 +32,5 @@ fn a_column_type_in_a_node_costs_about_what_packing_first_does() {
 
 #[test]
 fn a_users_operation_on_columns_takes_no_fresh_pages_for_each_piece() {
-    passes_on("2,1", "cyclic", "costs", "reduced_columns");
+    passes_uncompressed_on("2,1", "cyclic", "costs", "reduced_columns");
 }

@@ -1,10 +1,9 @@
-//! Compression between nodes. A link that is said to be slow switches it on, whatever start-up would have measured.
+//! Compression between nodes.
 
 use shoal_tests::{Job, Program};
 
 fn job(program: &str, case: &str, layout: &str) -> Job {
-    let job = Program::test(program).job(case).layout(layout);
-    job.env("SHOAL_COMPRESSION", "on").env("SHOAL_MACHINE", "link=2500mbit,hop=50us")
+    Program::test(program).job(case).layout(layout).compressing()
 }
 
 #[test]
@@ -31,4 +30,28 @@ fn every_collective_and_any_mix_of_calls_is_exact() {
 fn a_changed_buffer_is_noticed_though_its_frames_would_be_compressed() {
     let job = job("sealed_collectives", "transposes 600001", "2x2").env("SHOAL_ALGORITHM", "flat");
     job.env("SHOAL_MACHINE", "link=10000mbit").run().assert_passed();
+}
+
+#[test]
+fn a_rank_that_is_killed_amid_compressed_frames_gives_an_error_and_no_wrong_word() {
+    for algorithm in ["flat", "streamed"] {
+        let run = job("land", "outlives_kills", "2,1,2,3").env("SHOAL_ALGORITHM", algorithm).run();
+        assert_eq!(run.assert_passed(), 3);
+    }
+}
+
+mod long {
+    use super::job;
+
+    #[test]
+    fn a_rank_that_stops_amid_compressed_frames_is_left_out() {
+        let case = format!("outlives_silence {}", rustix::process::Signal::STOP.as_raw());
+        assert_eq!(job("land", &case, "2,1,2").run().assert_passed(), 4);
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_amid_compressed_frames_is_left_out() {
+        let run = job("land", "outlives_silence 0", "2,2,1").options("--fault cut:node=2@300ms").run();
+        assert_eq!(run.assert_passed(), 4);
+    }
 }

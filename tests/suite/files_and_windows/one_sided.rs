@@ -2,7 +2,7 @@
 
 use shoal_tests::Program;
 
-use crate::{passes_on, passes_on_every_shape};
+use crate::{passes_on, passes_on_every_shape, passes_uncompressed_on};
 
 const SIGKILL: i32 = 9;
 const SIGSTOP: i32 = 19;
@@ -42,7 +42,7 @@ fn mistakes_with_one_sided_calls_are_errors() {
 
 #[test]
 fn a_flood_of_accesses_to_a_stopped_target_takes_bounded_memory() {
-    passes_on("1,2", "block", "one_sided", "flood");
+    passes_uncompressed_on("1,2", "block", "one_sided", "flood");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use shoal_tests::{Program, Run};
 
-use crate::passes_on;
+use crate::{passes_on, passes_uncompressed_on};
 
 const KILLED: i32 = 128 + 9;
 
@@ -110,7 +110,7 @@ fn a_store_beside_a_long_put_does_not_fail_the_window() {
 
 #[test]
 fn a_strided_get_over_two_attachments_takes_no_memory_for_each_run() {
-    passes_on("2x1", "block", "window_completion", "strided_get_over_two_attachments");
+    passes_uncompressed_on("2x1", "block", "window_completion", "strided_get_over_two_attachments");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use shoal_tests::Program;
 
-use crate::{SHAPES, passes_on, passes_on_every_shape};
+use crate::{SHAPES, passes_on, passes_on_every_shape, passes_uncompressed_on};
 
 #[track_caller]
 fn passes_between_sides(case: &str) {
@@ -28,7 +28,7 @@ fn a_pending_call_outlives_its_communicator() {
 
 #[test]
 fn making_and_freeing_leaves_memory_and_descriptors_level() {
-    passes_on("3,2", "cyclic", "communicators", "churn");
+    passes_uncompressed_on("3,2", "cyclic", "communicators", "churn");
 }
 
 /// With so little address space there are rooms for some sixty groups at a time, and the program makes six thousand.
@@ -93,7 +93,7 @@ mod long {
     #[test]
     fn an_idle_communicator_or_persistent_collective_takes_under_a_mebibyte_of_address_space() {
         for layout in ["1x2", "3,2"] {
-            passes_on(layout, "block", "communicators", "idle");
+            passes_uncompressed_on(layout, "block", "communicators", "idle");
         }
     }
 
