@@ -125,7 +125,8 @@
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
-- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it.
+- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
+- [trial-of-the-defaults](trial-of-the-defaults.md): the new paths together while nodes fail, and why most tests had compression off.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.

@@ -10,6 +10,6 @@ A model that wrote none of that code tried [compression](compression.md) and [hu
 | Poor links | 2% loss, damaged frames, resets, and 200 Mbit/s |
 | Transposes long enough for pages to move | From memory that is private, read-only, or a shared or private mapping of a file, and beside `fork` |
 
-The older tests now run with `SHOAL_COMPRESSION=off`, so that they still fill their links. The default is on, and of the tests of real processes only the four on compression use it.
+The older tests now run with `SHOAL_COMPRESSION=off`, so that they still fill their links. The default is on, and of the tests of real processes only the four on compression use it. [That has changed since](trial-of-the-defaults.md#why-the-tests-turned-compression-off).
 
 **Not tried:** libfabric, a processor without AVX-512, killed ranks, and a limit on memory while pages move.

@@ -20,4 +20,6 @@ The old keeper let its copy go at the vote, and the next pass made a new one onl
 | The reserve keeps its images | It is in no working communicator, and any lost keeper closes the way back |
 | **The keepers run the next pass's repair before they vote** | Chosen. It is the same code, and copies only what one blow could take |
 
+Then a node or a rack was lost at a random moment of a drain, with no disk. The old code lost the checkpoint in 4 of 14 jobs with racks. The new code lost it in none of 50, half of them with racks, among which are those 14.
+
 The cost is one more checksum of each keeper's images, and a few small collectives. It was not timed. The model that found the loss also wrote the mend.

@@ -32,7 +32,8 @@ use crate::launch::wire::Ending;
 use crate::launch::{Program, capacity, signals};
 use crate::run::warn;
 
-/// How long a machine may be silent, once all that are not have ended. Slurm's frozen tasks have as long.
+/// How long a machine may be silent, once all that are not have ended, and are at least half.
+/// Slurm's frozen tasks have as long.
 const FROZEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the starters may take over all nodes.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
@@ -67,6 +68,7 @@ struct Head {
     /// A status that overrides those of the machines.
     verdict: Option<u8>,
     has_timeouts: bool,
+    outage_deadline: Duration,
 }
 
 /// Runs so many processes on each host as it has slots, and returns the job's exit status.
@@ -102,6 +104,7 @@ pub fn run_on_hosts(
         excused: BTreeSet::new(),
         verdict: None,
         has_timeouts: settings.timeouts,
+        outage_deadline: settings.outage_deadline,
     };
     head.watch(&inbox, starter);
     Ok(head.wind_up(&events, &inbox))
@@ -195,6 +198,18 @@ fn hear(stream: TcpStream, secret: &Secret, events: &Sender<Event>) -> Option<()
     events.send(last).ok()
 }
 
+/// How long the machines that are `left` may all be silent. If they are most of the job, that has gone on without the others,
+/// and is now in an outage.
+fn patience(left: usize, machines: usize, outage_deadline: Duration) -> Duration {
+    if left == machines {
+        Duration::MAX
+    } else if 2 * left > machines {
+        outage_deadline.saturating_add(FROZEN_TIMEOUT)
+    } else {
+        FROZEN_TIMEOUT
+    }
+}
+
 impl Head {
     fn watch(&mut self, inbox: &Receiver<Event>, starter: &Starter) {
         let (mut clock, mut since_look) = (Clock::start(), Duration::ZERO);
@@ -283,14 +298,10 @@ impl Head {
     }
 
     fn give_up_on_frozen(&mut self) {
-        let is_over = |it: &Machine| it.has_ended || it.silent_for >= FROZEN_TIMEOUT;
-        if self.has_timeouts
-            && self.machines.iter().any(|it| it.has_ended)
-            && self.machines.iter().all(is_over)
-        {
-            let frozen: Vec<_> =
-                (0..self.machines.len()).filter(|&it| !self.machines[it].has_ended).collect();
-            frozen.into_iter().for_each(|machine| self.end(machine, None));
+        let left = Vec::from_iter((0..self.machines.len()).filter(|&it| !self.machines[it].has_ended));
+        let patience = patience(left.len(), self.machines.len(), self.outage_deadline);
+        if self.has_timeouts && left.iter().all(|&it| self.machines[it].silent_for >= patience) {
+            left.into_iter().for_each(|machine| self.end(machine, None));
         }
     }
 
@@ -323,5 +334,17 @@ impl Head {
         let mut statuses = self.failures.iter().map(|it| it.1.unwrap_or(SURVIVOR_STATUS as u8));
         let first_cause = statuses.clone().find(|&it| it != SURVIVOR_STATUS as u8);
         self.verdict.or(first_cause).or(statuses.next()).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_loss_of_one_machine_does_not_cut_a_later_outage_short() {
+        let outage = Duration::from_secs(600);
+        let patiences = [4, 3, 2, 1].map(|left| patience(left, 4, outage));
+        assert_eq!(patiences, [Duration::MAX, outage + FROZEN_TIMEOUT, FROZEN_TIMEOUT, FROZEN_TIMEOUT]);
     }
 }
