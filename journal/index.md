@@ -126,7 +126,8 @@
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
-- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it.
+- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
+- [trial-of-the-defaults](trial-of-the-defaults.md): the new paths together while nodes fail, and why most tests had compression off.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [bundles](bundles.md): in a neighbourhood call, a node's datagrams for another share a packet.
 - [halo-bars](halo-bars.md): halos from Fortran and Python, the budgets that tests hold, and the measured cause of each target that is missed.
