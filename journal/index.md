@@ -43,6 +43,7 @@
 - [forwarding](forwarding.md): beyond the cap, short frames share one connection for each pair of nodes.
 - [dense-nodes](dense-nodes.md): on nodes of over 65 ranks, senders share rings.
 - [large-tables](large-tables.md): splits, tables and plans among 196,608 ranks.
+- [listed-counts](listed-counts.md): a commit at that size needs no counts for all ranks. A restore and pencil columns still miss their aims.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
@@ -125,7 +126,8 @@
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
-- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it.
+- [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
+- [trial-of-the-defaults](trial-of-the-defaults.md): the new paths together while nodes fail, and why most tests had compression off.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [bundles](bundles.md): in a neighbourhood call, a node's datagrams for another share a packet.
 - [halo-bars](halo-bars.md): halos from Fortran and Python, the budgets that tests hold, and the measured cause of each target that is missed.

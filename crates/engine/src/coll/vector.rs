@@ -23,7 +23,7 @@ pub(super) enum Stage {
     Poll,
     /// Each rank gets a slice of everybody's entries to add up.
     Deal,
-    /// Each rank gets its sums back.
+    /// Each rank gets its sums back, or with no deal before, everybody's listings.
     Return,
     Exchange,
 }
@@ -34,6 +34,8 @@ pub(super) enum Stage {
 struct Vote {
     /// A bit for each kept plan.
     ballot: u64,
+    /// How many of its blocks are not empty.
+    filled_blocks: u64,
     summary: Summary,
 }
 
@@ -66,7 +68,7 @@ pub(super) struct VectorColl<F: Fabric> {
     pub stage: Stage,
     /// This node, as if it were a communicator.
     node: Arc<Layout>,
-    /// The preludes' plans. There are no more than eleven: a poll, and two for each flow and the node's part in it.
+    /// The preludes' plans. They are few: a poll, two for each flow and the node's part in it, and one for each length of listing.
     preludes: Vec<(Call, RunningPlan<F::Region>)>,
     /// The preludes' input, output and scratch.
     stocks: [Stock<F::Region>; 3],
@@ -76,6 +78,8 @@ pub(super) struct VectorColl<F: Fabric> {
     calls: Vec<Option<(Call, bool)>>,
     /// Whether the running call's input is fit to be exposed.
     may_expose: bool,
+    /// Whether the node's ranks list their entries.
+    has_listings: bool,
     /// Whether the votes have summaries.
     has_summaries: bool,
     oldest: usize,
@@ -93,6 +97,7 @@ impl<F: Fabric> VectorColl<F> {
             kept: (0..vector_plans(peer_table.size())).map(|_| None).collect(),
             calls: vec![None; vector_plans(peer_table.size())],
             may_expose: false,
+            has_listings: false,
             has_summaries: false,
             oldest: 0,
             current: 0,
@@ -130,7 +135,8 @@ impl<F: Fabric> VectorColl<F> {
         let summary =
             CountExchange::new(peer_table.layout(), call, peer_table.rank, &worker.config.machine).summary();
         self.has_summaries = summary.is_some();
-        let vote = Vote { ballot, summary: summary.unwrap_or_default() };
+        let filled_blocks = call.counts.filled_blocks() as u64;
+        let vote = Vote { ballot, filled_blocks, summary: summary.unwrap_or_default() };
         self.run_prelude(worker, peer_table, Stage::Poll, vote.as_bytes());
     }
 
@@ -153,6 +159,13 @@ impl<F: Fabric> VectorColl<F> {
                 let summaries: Vec<_> = votes.iter().map(|vote| vote.summary).collect();
                 if self.has_summaries && CountExchange::packs(&summaries) {
                     self.keep_and_run(peer_table, call, count_exchange().packed_plan(&summaries))?;
+                    return Ok(true);
+                }
+                let most_blocks = votes.iter().fold(0, |most, vote| most.max(vote.filled_blocks));
+                let listing = count_exchange().listing(most_blocks as usize, self.may_expose);
+                self.has_listings = listing.is_some();
+                if let Some(listing) = listing {
+                    self.run_prelude(worker, peer_table, Stage::Return, listing.as_bytes());
                 } else {
                     self.run_prelude(worker, peer_table, Stage::Deal, count_exchange().entries().as_bytes());
                 }
@@ -161,6 +174,11 @@ impl<F: Fabric> VectorColl<F> {
                 let replies = count_exchange().add_up(&self.answer(worker), self.may_expose);
                 self.run_prelude(worker, peer_table, Stage::Return, replies.as_bytes());
             }
+            Stage::Return if self.has_listings => self.keep_and_run(
+                peer_table,
+                call,
+                count_exchange().plan_from_listings(&self.answer(worker)),
+            )?,
             Stage::Return => {
                 self.keep_and_run(peer_table, call, count_exchange().plan(&self.answer(worker)))?
             }
