@@ -23,7 +23,7 @@ Emulated on a kernel bridge, in us for one checked `MPI_Neighbor_alltoall` of 51
 | Bundles | 35.4, 30.5, 34.3 | 47.6, 35.4, 36.7 |
 | The better of Intel MPI and Open MPI | 54.2, 51.5, 45.5 | 44.3, 47.5, 44.4 |
 
-That is 1.5 times the best peer's speed on 4x4 and 1.2 on 4x8, by medians. **The target of 2.5 is missed.** Halos of 8 fields, which make no bundles, took 142 and 240 us on 4x4, against 141 and 238.
+That is 1.5 times the best peer's speed on 4x4 and 1.2 on 4x8, by medians. **The target of 2.5 is missed.** A later series took 32 to 39 us on 4x4 while its host was quiet, and 40 to 53 while it was not. Halos of 8 fields, which make no bundles, took 142 and 240 us on 4x4, against 141 and 238.
 
 The first build gained half as much: 41 to 45 us against 52 to 60, in drafts on a busy machine. A trace of its system calls showed 19 sends a call where 8 would do, for two reasons. They were mended together.
 - **A rank waited for its crew for a third of a send's time.** One that came later sent alone, fell further behind, and the node never got back in step. It now waits for a whole send's time, which cannot make the node's last send later.
@@ -38,5 +38,5 @@ The same build has one more change, which was not timed by itself: a block that 
 - The gain is that of sends at 12 us each. No real adapter was timed. Where a send costs 3 us, handing out will take most of it.
 
 ## What is left
-A call still takes 20 us more than the bare one. The bare program has no cipher, numbers, copies for resending, matching or lock. In a trace, about 12 us pass between a rank's last read and its next send, and it is
-the sum of the hand-out, opening 2.5 datagrams, the call's end and start, and sealing as many. Callgrind counts 12,000 instructions for the call even inside a node. With the send and the read at 15 us, 2.5 would leave 5 us for all that.
+A call still takes 20 us more than the bare one. The bare program has no cipher, numbers, copies for resending, matching or lock. In a trace of the first draft, about 12 us pass between a rank's last read and its next send, and it is
+the sum of the hand-out, opening 2.5 datagrams, the call's end and start, and sealing as many. Callgrind counted 12,000 instructions for the call even inside a node, while each send still had a request. With the send and the read at 15 us, 2.5 would leave 5 us for all that.

@@ -57,3 +57,13 @@ Bounds, overflow and generation checks are spread through all of them. Only a de
 **Floods.** 20 senders each make 400 writes in both libraries. Open MPI's flood takes 4.3 to 4.7 ms, which is just those writes, and Intel MPI's 10 to 12. Shoal's takes 8.6 to 12.8.
 On 4x4, with 12 senders, Shoal and Open MPI both take 4.7 to 4.8. There Shoal's receiver makes 196 reads and 24 writes for a flood, and Open MPI's 104 and 4. Reading is 39% of its time, and the library's own code 20%.
 So with 20 senders the receiver is the limit. [Holding blocking sends](batches.md#the-price) would mend it, but only a nonblocking send may be held.
+
+## Patterns from other libraries' reports
+Each is timed beside a plainer way to do the same. Receives in another order, short synchronous sends and communicators of one rank are within their bounds. [Four are not](../tests/known/four_patterns_are_slow):
+
+| Pattern | Over its control | Bound | Cause |
+|---|--:|--:|---|
+| A short gatherv on one node | 4 to 5 | 3 | Two meetings on the bulk lane, where a gather has one on the short path |
+| A barrier of one rank | 14, from 35 | 10 | Its plan has no strand, which the short path refused. Now it takes 90 ns and not 215: the lock, the record and the signature |
+| Broadcasts in a row | 110 | | The root waits until all have entered |
+| An independent write with holes | 36 | 6 | A system call for each run. Not worked on |

@@ -142,6 +142,10 @@ Release builds on a machine of their own, in us, three runs in turn. 6x4 is emul
 
 **On one node it was built.** The first meeting already has every rank, so three more words in it cost nothing, and a call that is not packed goes on as before. It serves gatherv and scatterv too.
 
+What is left there is instructions: callgrind counted about 45,000 in a draft, of which 17,500 made a region for each rank's block. Blocks that lie end to end are now one region, which took a draft from 17.0 to 15.0 us.
+Reading the node's counters side by side on the bulk lane took it from 17.4 to 17.0, which is within the noise. With both, in four runs in turn of which the last two had a busy host,
+a release takes 12.2, 10.2, 16.8 and 14.0 us against 13.8, 15.4, 14.9 and 17.8. That is 0.4 of Open MPI's speed. A gatherv of 80 bytes on two ranks takes 1.9, 2.1, 1.6 and 3.2 us against 2.2, 2.4, 3.7 and 3.7.
+
 **Between nodes it was not.** Its bound is 0.66 of the best peer's speed, where the call has 0.52 and the target is 0.9. Of the 114 us that the call loses at 32 KiB, 50 are counts and stamps, 37 are the promise that all have
 entered, and 27 are the messages' checksums and kept copies. And no rank knows beforehand that all are sparse. So every dense call would pay for the sum, or the library would guess from earlier calls. On 4x4 with blocks of 1 KiB the sum lost,
 at 102 against 86, since heads merge the short blocks.
