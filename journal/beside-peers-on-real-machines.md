@@ -76,3 +76,7 @@ The sixteenth stays as the least charge: start-up finds the tunnels idle, and on
 | A plain wire | 2, 1 | The same plan | |
 
 **The cost.** Start-up makes about 45 more round trips where it measures, and opens five more connections from process 0. Noise at start-up can buy a round too many, which on a plain wire takes half as long again.
+
+## With a timed round at start-up
+
+**Question.** Start-up now times a round to seven nodes, so that 64 such machines take 4x4x4. Does that reach 1.0, and what does Shoal gain on slow links? Only these machines have such tunnels.
