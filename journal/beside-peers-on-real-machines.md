@@ -77,6 +77,17 @@ The sixteenth stays as the least charge: start-up finds the tunnels idle, and on
 
 **The cost.** Start-up makes about 45 more round trips where it measures, and opens five more connections from process 0. Noise at start-up can buy a round too many, which on a plain wire takes half as long again.
 
-## With a timed round at start-up
+## With the timed round: 0.96
 
-**Question.** Start-up now times a round to seven nodes, so that 64 such machines take 4x4x4. Does that reach 1.0, and what does Shoal gain on slow links? Only these machines have such tunnels.
+**Question.** Does 4x4x4 reach 1.0, and what does Shoal gain on slow links? Only these machines have such tunnels.
+
+Two fresh sets of machines, and draft builds. The fifth set ran 63481701's code by mistake, so it shows how much the sets differ: the code that had 0.90 above has **0.66** there.
+
+| A leg, s | Shoal | With `tunnel=1us`, the old choice | Intel MPI | MPICH |
+|---|---|---|---|---|
+| Fifth set, before the timed round | 4.05, 5.50, 3.41, 5.22 | | 2.99, 2.41, 3.15, 3.63 | 3.59, 3.87, 4.06, 2.59 |
+| The same, links of 20 Mbit/s | 10.8, 6.4, 6.4 | | 31.7, 33.2, and one cut off at 70 s for the whole job | 19.6, 17.6 |
+| Sixth set, ef8402ef | 4.03, 3.53, 3.27, 3.36 | 4.16, 4.87, 3.60, 3.67 | 3.50, 3.12, 3.84, 3.00 | 4.48, 3.67, 4.18, 3.85 |
+| Its step alone, ms | 44, 31, 38, 32 | 44, 42, 37, 34 | 31, 29, 32, 28 | 45, 36, 40, 27 |
+
+By medians the timed round takes the leg from 0.84 to 0.96 of Intel MPI's speed, and was quicker in all four pairs. That is 1.17 of MPICH's.

@@ -12,6 +12,7 @@
 - [no-interruptions](no-interruptions.md): the library's threads take their turns in a stepping rank's waits.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
+- [full-size-restart](full-size-restart.md): the transpose, a commit and a restart among 32,768 processes, and what grew with the job.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
 - [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
