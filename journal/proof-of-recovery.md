@@ -61,6 +61,9 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 - State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
 - State that only the lost node's ranks had, and that changed once, before the checkpoint. Their records went with their keepers.
   If it changes all the time it is found: the first such recovery of a job is rehearsed, unless an earlier check had every rank's record. That costs one start in a job's life.
+- State that only some ranks had, even if it changes all the time, if their records end before it has acted while another rank's goes on. An array counts as tried once any rank has seen it change.
+  A sweep of 7 faults, 6 shapes of loop and 3 mistakes met that in 3 of 126 jobs, each after a crash one step past a commit. The other 123 were refused, and 42 right models passed (measured).
+  The mend would be to count such a rank as one without a record, in `has_tried_all_ranks`. It is not built: a rank whose budget for looks has run out, or which has no counter, would then cost the job a rehearsal, and that was not measured.
 - Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.
