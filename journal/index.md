@@ -16,6 +16,8 @@
 - [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
+- [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.

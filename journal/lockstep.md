@@ -3,7 +3,7 @@
 **Problem.** [Pacing](pacing.md) predicted the length of every stage of every wait, and [a search over its rules](even-pace.md) had got as far as it could. On a switch without priorities a step took
 twice as long beside a transpose on the testbed, and the forecast at 512x64 gave 845 steps a second, where 1,500 are wanted.
 
-**Result: built, and not adopted.** Simulated at 512x64 it gives about 1,600 steps a second on any switch. On the testbed even legs gain 2 to 5%, which is within the noise, and the uneven leg loses 13%. The code is [lockstep.patch](lockstep.patch), and the library paces as before.
+**Result: built, and not adopted.** Simulated at 512x64 it gives about 1,600 steps a second on any switch. On the testbed even legs gain 2 to 5%, which is within the noise, and the uneven leg loses 13%. The code is [lockstep.patch](lockstep.patch), against 944e32ed, and the library paces as before.
 
 Figures are **emulated** on the testbed with `--tuned`, 50 us and 2,500 Mbit/s, unless marked as simulated. *Before* is 8c0cde75.
 
@@ -116,6 +116,28 @@ The checker proves both plans on small layouts, and the simulator repairs them t
 the link is too empty in `full_nodes_keep_a_fast_link_busy_between_steps` and `a_step_with_long_halos_hardly_notices_a_transpose_that_fills_a_shaped_link`. So did `compressed_frames_are_repaired_on_every_route`, which was not traced.
 
 **The next step** is to keep the present rules for streams and for bare steps, and give batches only to `shifted` and `lockstep` beside a program that computes. That takes the gain at full size and none of the streams' losses, but deletes nothing.
+
+## That step, tried
+
+[A second patch](lockstep-beside-the-rules.patch), against 944e32ed, keeps the predicting rules and adds batches beside them. It is an experiment, with its switches in the environment, and is not adopted either.
+
+**The uneven leg's loss above may not have been the patch's.** Its side also had [halos that were sent twice](needless-copies.md), and the release's did not.
+
+Emulated on 32 quiet cores with that mended, three runs in turn. Legs in ms, and the median of the steps beside them in us. The numbers of slabs were set by hand.
+
+| | 6x4 with priorities | Without | 7,1,5,3,2,6, cyclic |
+|---|---|---|---|
+| Intel MPI | 683, 702, 659 | 693, 666, 641 | 653, 630, 632 |
+| The rules | 438, 473, 466; 842 | 523, 553, 520; 1,105 | 475, 464, 460; 928 |
+| `lockstep` | 460, 437, 445; 748 | 524, 511, 504; 880 | |
+| The stream, with whole rounds of slabs in each step | 443, 445, 461; 740 | 530, 508, 493; 846 | 464, 463, 460; 925 |
+| The same, late | | 559, 521, 507; 868 | 528, 528, 529; 1,056 |
+| With four fifths of a round; with seven tenths of two | | 538, 530, 513; 882 | 524, 503, 500; 1,006 |
+
+So batches shorten a step by up to a quarter, and a leg by 3 to 5%, which the runs do not resolve. That does not repay a second set of rules.
+
+Simulated on 64x64, `shifted` gave 1,634 steps a second at 78% of the link with priorities, and 1,602 at 76% without. But beside bare steps without priorities it gave 2,021 at 78%, where the packed stream gave 3,883 at 93%.
+A plan is chosen before anybody knows whether the program will compute. So the library got [bands](bands.md), which need no batches and few connections.
 
 ## What failed
 

@@ -6,6 +6,7 @@
 #![deny(clippy::float_arithmetic, reason = "the caller may have set any rounding mode")]
 
 mod algorithms;
+mod bands;
 mod builder;
 mod call;
 mod counts;

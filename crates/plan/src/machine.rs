@@ -201,13 +201,22 @@ impl Machine {
     }
 
     /// Like [`transpose_slots`](Self::transpose_slots), for the outgoing and the incoming ring. The incoming one bounds the
-    /// credit, which must last while ranks compute, so on the fastest links it takes what shared space has left.
-    pub(crate) fn outgoing_and_incoming_slots(&self, locals: usize, slot_bytes: usize) -> [usize; 2] {
+    /// credit, which must last while ranks compute, so on the fastest links it takes what shared space has left. In bands only half
+    /// of it is credit, so it takes half of the outgoing one.
+    pub(crate) fn outgoing_and_incoming_slots(
+        &self,
+        locals: usize,
+        slot_bytes: usize,
+        is_banded: bool,
+    ) -> [usize; 2] {
         let slots = self.transpose_slots(locals, slot_bytes);
-        if self.link_bytes_per_ms < FASTEST_LINK_BYTES_PER_MS || locals > DEEP_RING_RANKS {
-            return [slots; 2];
+        if self.link_bytes_per_ms >= FASTEST_LINK_BYTES_PER_MS && locals <= DEEP_RING_RANKS {
+            [(slots * 3 / 4).max(PIPELINE_STAGES), slots * 9 / 5]
+        } else if is_banded {
+            [(slots / 2).max(PIPELINE_STAGES), slots * 3 / 2]
+        } else {
+            [slots; 2]
         }
-        [(slots * 3 / 4).max(PIPELINE_STAGES), slots * 9 / 5]
     }
 
     /// Whether the link is so fast that a copy of each byte is worth saving.

@@ -44,7 +44,10 @@ pub trait Algorithm: Sync {
 pub fn are_parameters(text: &str) -> bool {
     let key = |pair| str::split_once(pair, '=').filter(|(_, value)| is_value(value)).map(|(key, _)| key);
     let keys: Option<Vec<&str>> = text.split(',').map(key).collect();
-    matches!(keys.as_deref(), Some(["radix", "leaders"] | ["radix" | "copies" | "chunks"]))
+    matches!(
+        keys.as_deref(),
+        Some(["radix", "leaders"] | ["copies", "banded"] | ["radix" | "copies" | "chunks"])
+    )
 }
 
 fn is_value(text: &str) -> bool {

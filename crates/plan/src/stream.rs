@@ -12,6 +12,7 @@
 
 use std::sync::Arc;
 
+use crate::bands::{Bands, Position};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one};
 use crate::hold::Hold;
 use crate::{BufferOffset, Layout, Node, Rank, Space, Step, Strand};
@@ -21,6 +22,9 @@ const LEAST_LEADERS: usize = 12;
 
 /// At most one rank in this many is [spared](Stream::sparing_leaders_of_small_calls).
 const SPARED_ONE_IN: usize = 8;
+
+/// How many leaders take turns with each peer of a band. A node needs so many connections to each other node.
+const BAND_SPREAD: usize = 2;
 
 /// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
 /// busy while a sender is held up for a few milliseconds.
@@ -74,6 +78,7 @@ pub(crate) struct Stream {
     node: Node,
     local: usize,
     rounds: usize,
+    bands: Bands,
     window_slabs: usize,
     /// The window of a rank that has no other traffic.
     widest_slabs: usize,
@@ -110,6 +115,11 @@ pub(crate) fn leaders(locals: usize, peers: usize) -> usize {
     locals.min(peers.max(LEAST_LEADERS))
 }
 
+/// How many of a node's first ranks may be [spared](Stream::sparing_leaders_of_small_calls).
+fn spared(locals: usize) -> usize {
+    locals.saturating_sub(LEAST_LEADERS).min(locals / SPARED_ONE_IN)
+}
+
 impl Stream {
     /// `flows` says whether one node sends to another at all.
     pub fn new(builder: &PlanBuilder, schedule: Schedule, flows: impl Fn(Node, Node) -> bool) -> Self {
@@ -122,6 +132,7 @@ impl Stream {
             node,
             local: builder.local,
             rounds: schedule.rounds,
+            bands: Bands::whole(nodes - 1, schedule.rounds),
             window_slabs,
             widest_slabs: windows * window_slabs,
             spread: leaders(builder.layout.most_locals(), sources).div_ceil(sources),
@@ -135,6 +146,14 @@ impl Stream {
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
             first_strand: schedule.first_strand,
         }
+    }
+
+    /// Has a stream between all pairs of nodes go in [bands](crate::bands), in which each of the leaders has one peer.
+    /// [`outgoing`](Self::outgoing) and [`incoming`](Self::incoming) then count the rounds of all bands.
+    pub fn in_bands(self) -> Self {
+        let locals = self.layout.most_locals();
+        let bands = self.bands.narrowed((locals - spared(locals)).div_ceil(BAND_SPREAD));
+        Self { bands, spread: BAND_SPREAD, ..self.sparing_leaders_of_small_calls() }
     }
 
     /// Keeps the first ranks of a large node off the sockets. They lead small calls, each hop of which would otherwise
@@ -170,7 +189,7 @@ impl Stream {
     /// a few rounds, a node sends a slab only once it has room for the one that comes back so many rounds later. The slab is then
     /// that one's grant. Both take the same connection, so it is the acknowledgement too.
     pub fn credited_by_data(self, depth: usize) -> Self {
-        let rounds = self.widest_slabs.min(depth / 2) / self.peers();
+        let rounds = self.widest_slabs.min(depth / 2) / self.bands.widest();
         Self { credit_rounds: (rounds >= LEAST_CREDIT_ROUNDS).then_some(rounds), ..self }
     }
 
@@ -182,8 +201,9 @@ impl Stream {
     /// Numbers the slabs of a pair of nodes, as their rounds do. But each pair starts at another number, so that slabs whose
     /// indices are close have different ranks to carry, pack or unpack them.
     pub fn turn(&self, slab: Slab) -> usize {
-        let gap = self.layout.most_locals().min(self.rounds).div_ceil(self.peers());
-        (slab.round + slab.slab_index % self.peers() * gap) % self.rounds
+        let Position { band, round, place } = self.bands.position(slab.slab_index);
+        let gap = self.layout.most_locals().min(self.rounds).div_ceil(self.bands.width_of(band));
+        (round + place * gap) % self.rounds
     }
 
     /// The number of slab indices, whether or not this node has a slab at each.
@@ -192,22 +212,34 @@ impl Stream {
     }
 
     pub fn outgoing_at(&self, slab_index: usize) -> Slab {
-        let (round, shift) = (slab_index / self.peers(), slab_index % self.peers() + 1);
+        let (round, shift) = self.round_and_shift(slab_index);
         Slab { from: self.node, to: (self.node + shift) % self.layout.nodes(), round, slab_index }
     }
 
     pub fn incoming_at(&self, slab_index: usize) -> Slab {
-        let (round, shift, nodes) =
-            (slab_index / self.peers(), slab_index % self.peers() + 1, self.layout.nodes());
+        let ((round, shift), nodes) = (self.round_and_shift(slab_index), self.layout.nodes());
         Slab { from: (self.node + nodes - shift) % nodes, to: self.node, round, slab_index }
     }
 
     pub fn outgoing(&self, round: usize) -> impl Iterator<Item = Slab> {
-        self.target_shifts.iter().map(move |shift| self.outgoing_at(round * self.peers() + shift - 1))
+        self.slab_indices(round, &self.target_shifts).map(|slab_index| self.outgoing_at(slab_index))
     }
 
     pub fn incoming(&self, round: usize) -> impl Iterator<Item = Slab> {
-        self.source_shifts.iter().map(move |shift| self.incoming_at(round * self.peers() + shift - 1))
+        self.slab_indices(round, &self.source_shifts).map(|slab_index| self.incoming_at(slab_index))
+    }
+
+    fn round_and_shift(&self, slab_index: usize) -> (usize, usize) {
+        let position = self.bands.position(slab_index);
+        (position.round, self.bands.shift(position))
+    }
+
+    /// The slabs of a round that this node has, given the `shifts` of its peers. With several bands it has all.
+    fn slab_indices(&self, round: usize, shifts: &[usize]) -> impl Iterator<Item = usize> {
+        let (band, round) =
+            if self.bands.count() > 1 { (round / self.rounds, round % self.rounds) } else { (0, round) };
+        let first = self.bands.slab_index(Position { band, round, place: 0 });
+        shifts.iter().take(self.bands.width_of(band)).map(move |shift| first + shift - 1)
     }
 
     /// Waits until an outgoing slab's memory may be used again.
@@ -245,7 +277,7 @@ impl Stream {
         type Write = fn(&Stream, &dyn SlabSource, usize, &mut Vec<Step>);
         let [send, receive, grant] = [Self::send as Write, Self::receive, Self::grant].map(|write| {
             let (stream, slab_source) = (self.clone(), slab_source.clone());
-            let rounds = if self.peers() == 0 { 0 } else { self.rounds };
+            let rounds = self.bands.count() * self.rounds;
             Strand::repeat(rounds, move |round, steps| write(&stream, &*slab_source, round, steps))
         });
         let send = self.hold.apply(send);
@@ -344,7 +376,8 @@ impl Stream {
 
     /// The slab of `round` that goes the other way, if one is sent.
     fn reverse(&self, slab_source: &dyn SlabSource, slab: Slab, round: usize) -> Option<Slab> {
-        let slab_index = (round + 1) * self.peers() - 1 - slab.slab_index % self.peers();
+        let mirror = self.bands.mirror(self.bands.position(slab.slab_index));
+        let slab_index = self.bands.slab_index(Position { round, ..mirror });
         let reverse = Slab { from: slab.to, to: slab.from, round, slab_index };
         (round < self.rounds && slab_source.bytes(reverse) > 0).then_some(reverse)
     }
@@ -389,14 +422,11 @@ impl Stream {
         if self.is_carried_by_all {
             return self.turn(slab) % locals;
         }
-        let spared = if self.spares_first_ranks {
-            locals.saturating_sub(LEAST_LEADERS).min(locals / SPARED_ONE_IN)
-        } else {
-            0
-        };
+        let spared = if self.spares_first_ranks { spared(locals) } else { 0 };
         let turn = if self.rotates { slab.round } else { slab.round % self.spread };
-        let (peers, place) = (self.peers(), slab.slab_index % self.peers());
-        let place = if self.credit_rounds.is_some() && node == slab.to { peers - 1 - place } else { place };
+        let position = self.bands.position(slab.slab_index);
+        let is_mirrored = self.credit_rounds.is_some() && node == slab.to;
+        let Position { place, .. } = if is_mirrored { self.bands.mirror(position) } else { position };
         spared + (place * self.spread + turn) % (locals - spared)
     }
 

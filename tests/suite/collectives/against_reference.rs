@@ -69,6 +69,12 @@ fn results_are_exact_where_ranks_may_not_read_each_others_memory() {
     job.env("SHOAL_SINGLE_COPY", "off").run().assert_passed();
 }
 
+#[test]
+fn results_are_exact_where_a_transpose_goes_in_bands() {
+    let job = Program::test("collectives").job("sizes 1100000").layout("2,1,2,1,1,2");
+    job.env("SHOAL_ALGORITHM", "streamed:copies=2,banded=1").run().assert_passed();
+}
+
 /// What the machine has free, or the container's limit if that is less.
 fn available_bytes() -> u64 {
     let number_after = |path, label| {

@@ -15,13 +15,18 @@
 //! A slab is received straight into its slot, in a ring whose size does not depend on the buffers'. Ranks of one node trade
 //! their blocks through another ring meanwhile, or read them [directly](crate::single_copy).
 //!
+//! Among many large nodes on a fast link, a step beside an all-to-all waits for the longest of hundreds of queues. There the stream
+//! goes in [bands](crate::bands), so that slabs can be each other's credit, and its slabs are short and packed.
+//!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use crate::builder::{PlanBuilder, Ring, await_one, copy, cut, cut_bytes};
-use crate::limits::{DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
+use crate::limits::{
+    DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES, ZERO_COPY_BYTES,
+};
 use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
@@ -52,6 +57,19 @@ const UNPACK_BATCH_BYTES: usize = 24 << 10;
 /// What a core can count on having to itself.
 const CORE_CACHE_BYTES: usize = 1 << 20;
 
+/// Fewer nodes have only one band.
+const LEAST_BANDED_NODES: usize = 5;
+
+/// Bands are chosen from so many nodes of so many ranks on. Smaller jobs have not been tried. See journal/bands.md.
+const SUITED_NODES: usize = 64;
+const SUITED_LOCALS: usize = 32;
+
+/// The largest slab of a band. A leader writes it within one hop's wait, and a step's slabs divide evenly among the leaders.
+const BANDED_SLAB_BYTES: usize = 48 << 10;
+
+/// The narrowest window of a band. No grant has to come back within it.
+const BANDED_WINDOW_BYTES: usize = 3 << 20;
+
 pub(super) struct Streamed;
 
 impl Algorithm for Streamed {
@@ -60,27 +78,37 @@ impl Algorithm for Streamed {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        let Some(shape) = Shape::new(problem) else { return Vec::new() };
-        let variant = |(copies, local_ns)| {
-            let closing_barrier = (!shape.is_packed).then(|| zero_copy::closing_barrier(problem)).flatten();
-            let build = move |builder: &mut PlanBuilder| {
-                let mut strands = Vec::from(shape.local_strands(builder, copies));
-                if builder.layout.nodes() > 1 {
-                    let remote = Remote::new(builder, shape);
-                    let await_unpacked = await_one(builder.local, UNPACK, remote.stream.slab_count());
-                    strands.extend(remote.strands());
-                    if let Some(closing_barrier) = &closing_barrier {
-                        strands[STREAM].sends_zero_copy = true;
-                        strands.push(closing_barrier(builder, strands.len(), vec![await_unpacked]));
-                    }
+        let Some(plain) = Shape::new(problem) else { return Vec::new() };
+        let has_bands = plain.addressed && problem.layout.nodes() >= LEAST_BANDED_NODES;
+        let shapes = [plain].into_iter().chain(has_bands.then(|| Shape::with_bands(problem, true)).flatten());
+        let variants = |shape: Shape| {
+            shape.local_variants(problem).map(move |(copies, local_ns)| {
+                let mut cost = plain.cost(problem, local_ns);
+                if shape.is_banded {
+                    // Where bands suit, the link is the limit with or without them. They win by what they spare the steps.
+                    cost.time_ns = if suits_bands(problem) { cost.time_ns - 1 } else { 2 * cost.time_ns };
                 }
-                strands
-            };
-            let name = format!("{}:copies={copies}", self.name());
-            Candidate::new(name, shape.cost(problem, local_ns), problem, build)
+                let name = format!(
+                    "{}:copies={copies}{}",
+                    self.name(),
+                    if shape.is_banded { ",banded=1" } else { "" }
+                );
+                Candidate::new(name, cost, problem, shape.build(problem, copies))
+            })
         };
-        shape.local_variants(problem).map(variant).collect()
+        shapes.flat_map(variants).collect()
     }
+}
+
+fn suits_bands(Problem { layout, call, machine }: &Problem) -> bool {
+    let run_bytes = call.bytes * layout.most_locals();
+    machine.has_fast_link()
+        && machine.crowding == 1
+        && layout.nodes() >= SUITED_NODES
+        && layout.most_locals() >= SUITED_LOCALS.max(machine.carriers())
+        && run_bytes >= LEAST_UNPACKED_BYTES
+        // Longer blocks may be sent with no copy at all.
+        && call.bytes < ZERO_COPY_BYTES
 }
 
 /// Runs are cut between doubles, if they can hold such. A slab that began in the middle of one could not be compressed.
@@ -95,6 +123,7 @@ pub(super) struct Shape {
     rounds: usize,
     /// Whether slabs are packed. If not, each is carried by its only sender.
     is_packed: bool,
+    is_banded: bool,
     slab_bytes: usize,
     window_slabs: usize,
     /// The deepest that the outgoing and the incoming ring may be.
@@ -106,7 +135,11 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    pub fn new(Problem { layout, call, machine }: &Problem) -> Option<Self> {
+    pub fn new(problem: &Problem) -> Option<Self> {
+        Self::with_bands(problem, false)
+    }
+
+    fn with_bands(Problem { layout, call, machine }: &Problem, is_banded: bool) -> Option<Self> {
         let addressed = match call.collective {
             Collective::Alltoall => true,
             Collective::Allgather => false,
@@ -117,12 +150,15 @@ impl Shape {
         let most_bytes =
             PACKED_SLAB_BYTES.min(if addressed { machine.short_slab_bytes() } else { machine.slab_bytes() });
         let is_one_piece = !addressed || layout.is_block();
-        let is_packed = locals > 1
-            && !(is_one_piece
-                && run_bytes >= LEAST_UNPACKED_BYTES
-                && machine.has_fast_link()
-                && layout.nodes() <= DIRECT_PEERS);
-        let most_bytes = if is_packed || !addressed || !machine.has_fast_link() {
+        let is_packed = is_banded
+            || locals > 1
+                && !(is_one_piece
+                    && run_bytes >= LEAST_UNPACKED_BYTES
+                    && machine.has_fast_link()
+                    && layout.nodes() <= DIRECT_PEERS);
+        let most_bytes = if is_banded {
+            most_bytes.min(BANDED_SLAB_BYTES)
+        } else if is_packed || !addressed || !machine.has_fast_link() {
             most_bytes
         } else {
             machine.slab_bytes().min(UNPACKED_SLAB_BYTES)
@@ -135,18 +171,39 @@ impl Shape {
         );
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
-        let window_bytes =
-            machine.window_bytes().min(if addressed { TRANSPOSE_WINDOW_BYTES } else { usize::MAX });
+        let window_bytes = machine.window_bytes().min(match (is_banded, addressed) {
+            (true, _) => BANDED_WINDOW_BYTES,
+            (false, true) => TRANSPOSE_WINDOW_BYTES,
+            (false, false) => usize::MAX,
+        });
         Some(Self {
             addressed,
             rounds,
             is_packed,
+            is_banded,
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
-            most_slots: machine.outgoing_and_incoming_slots(locals, slab_bytes),
+            most_slots: machine.outgoing_and_incoming_slots(locals, slab_bytes, is_banded),
             writers: machine.writers(),
             carriers: machine.carriers(),
         })
+    }
+
+    fn build(self, problem: &Problem, copies: usize) -> impl Fn(&mut PlanBuilder) -> Vec<Strand> + use<> {
+        let closing_barrier = (!self.is_packed).then(|| zero_copy::closing_barrier(problem)).flatten();
+        move |builder| {
+            let mut strands = Vec::from(self.local_strands(builder, copies));
+            if builder.layout.nodes() > 1 {
+                let remote = Remote::new(builder, self);
+                let await_unpacked = await_one(builder.local, UNPACK, remote.stream.slab_count());
+                strands.extend(remote.strands());
+                if let Some(closing_barrier) = &closing_barrier {
+                    strands[STREAM].sends_zero_copy = true;
+                    strands.push(closing_barrier(builder, strands.len(), vec![await_unpacked]));
+                }
+            }
+            strands
+        }
     }
 
     /// The ways to move the blocks that stay on their node: how many copies each makes, and its time.
@@ -308,8 +365,9 @@ impl Remote {
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
         let [outbox_depth, depth] =
             shape.most_slots.map(|slots| (RING_WINDOWS * window_slabs).min(slots).min(stream.slab_count()));
-        let stream = stream.credited_by_data(depth);
+        let stream = if shape.is_banded { stream.in_bands() } else { stream }.credited_by_data(depth);
         let stream = match shape.is_packed {
+            true if shape.is_banded => stream.holding_slots(outbox_depth),
             true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(outbox_depth),
             false => stream.carried_by_all(),
         };

@@ -123,6 +123,32 @@ fn slabs_that_their_senders_carry_are_repaired() {
     assert_alltoall_repaired(fast_machine(), "streamed", 400_001);
 }
 
+const BANDED: &str = "streamed:copies=2,banded=1";
+
+#[test]
+fn bands_are_exact_with_any_number_of_peers_left_over() {
+    for seed in 0..40 {
+        let rng = &mut Rng::with_seed(seed);
+        let (nodes, most) = (5 + seed as usize / 2, [2, 5, 9, 14][seed as usize % 4]);
+        let sizes =
+            Vec::from_iter((0..nodes).map(|_| if seed % 3 == 0 { rng.usize(1..=most) } else { most }));
+        let layout = if seed % 5 == 0 { Layout::cyclic(&sizes) } else { Layout::block(&sizes) };
+        // Narrow windows make slabs each other's credit.
+        let machine = narrow_machine(64 << rng.usize(..4));
+        let case = Case::new(layout, Collective::Alltoall, rng.usize(1..100)).on(machine);
+        let (_, plans) = case.candidates().find(|(name, _)| name == BANDED).unwrap();
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{case}\n{flaw}"));
+    }
+}
+
+#[test]
+fn bands_are_repaired() {
+    let (machine, traffic) = (narrow_machine(1000), Traffic::new(Flow::AllToAll, 16, |_, _| 10_001));
+    let setup =
+        Setup { machine, algorithm: Some(BANDED.to_owned()), ..Setup::new(&Layout::block(&[2; 8]), 1) };
+    assert_repaired(setup, &traffic, |_| Call::new(Collective::Alltoall, 10_001));
+}
+
 #[test]
 fn direct_pieces_of_several_frames_are_repaired() {
     assert_alltoall_repaired(Machine { link_bytes_per_ms: 12_500_000, ..fast_machine() }, "flat", 1_100_001);
