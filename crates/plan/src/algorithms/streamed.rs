@@ -105,7 +105,8 @@ fn suits_bands(Problem { layout, call, machine }: &Problem) -> bool {
     machine.has_fast_link()
         && machine.crowding == 1
         && layout.nodes() >= SUITED_NODES
-        && layout.most_locals() >= SUITED_LOCALS.max(machine.carriers())
+        // With fewer ranks to write and as many to read, the cores are the limit, and packing would cost time.
+        && layout.most_locals() >= SUITED_LOCALS.max(2 * machine.writers())
         && run_bytes >= LEAST_UNPACKED_BYTES
         // Longer blocks may be sent with no copy at all.
         && call.bytes < ZERO_COPY_BYTES
