@@ -50,10 +50,13 @@ These were not tuned for.
 | The same without | 528, 43% | 676, 51% |
 | Bare steps, without priorities | 3,306, 92% | 4,405, 95% |
 | 32 ranks each at 25 Gbit/s, with priorities | 1,464, 82% | 1,537, 80% |
+| 32 ranks each at 100 Gbit/s, with priorities | 1,338, 72% | 1,534, **58%** |
+| The same without | 1,096, 67% | 1,467, **60%** |
+| 73 nodes of 192 at 200 Gbit/s, with priorities | 1,291, 71% | **1,252, 60%** |
 | The transpose alone | 98% | 99% |
 
 **The cost.** Among up to 256 nodes, slabs used to go straight from the sender's buffer. They are now packed, which is one more copy, and there are twice as many writes. So bands are chosen only where the link is the limit:
-from 64 nodes of 32 ranks on, on fast links, with a core for each rank, and for blocks under 32 KiB. In return such a node needs 2 connections to each peer, where it needed one for each of its ranks.
+from 64 nodes on, with 32 to 64 ranks each, on fast links, with a core for each rank, and for blocks under 32 KiB. Why nodes of 192 lose was not traced. In return such a node needs 2 connections to each peer, where it needed one for each of its ranks.
 No layout of the testbed takes bands, and **no real network that fast has run them.** `SHOAL_ALGORITHM=streamed:copies=2` gives the old order.
 
 ## What stands in the way

@@ -20,7 +20,7 @@
 //!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use crate::builder::{PlanBuilder, Ring, await_one, copy, cut, cut_bytes};
@@ -60,9 +60,10 @@ const CORE_CACHE_BYTES: usize = 1 << 20;
 /// Fewer nodes have only one band.
 const LEAST_BANDED_NODES: usize = 5;
 
-/// Bands are chosen from so many nodes of so many ranks on. Smaller jobs have not been tried. See journal/bands.md.
+/// Bands are chosen from so many nodes on, if they have so many ranks. Nodes of 192 lose by them, and other sizes have not been
+/// tried. See journal/bands.md.
 const SUITED_NODES: usize = 64;
-const SUITED_LOCALS: usize = 32;
+const SUITED_LOCALS: RangeInclusive<usize> = 32..=64;
 
 /// The largest slab of a band. A leader writes it within one hop's wait, and a step's slabs divide evenly among the leaders.
 const BANDED_SLAB_BYTES: usize = 48 << 10;
@@ -105,8 +106,9 @@ fn suits_bands(Problem { layout, call, machine }: &Problem) -> bool {
     machine.has_fast_link()
         && machine.crowding == 1
         && layout.nodes() >= SUITED_NODES
+        && SUITED_LOCALS.contains(&layout.most_locals())
         // With fewer ranks to write and as many to read, the cores are the limit, and packing would cost time.
-        && layout.most_locals() >= SUITED_LOCALS.max(2 * machine.writers())
+        && layout.most_locals() >= 2 * machine.writers()
         && run_bytes >= LEAST_UNPACKED_BYTES
         // Longer blocks may be sent with no copy at all.
         && call.bytes < ZERO_COPY_BYTES
