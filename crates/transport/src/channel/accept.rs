@@ -175,8 +175,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.cx.traffic(self.cx.me).yield_until(self.cx.clock.now() + RELAYED_YIELD_TIME);
         }
         let route = Route { peer: claim.from, lane: claim.lane };
-        if let Some(path) = tried_path {
+        let is_stale =
+            self.channels.get(&route).is_some_and(|it| it.supersedes(self.cx.me, claim.generation));
+        if let Some(path) = tried_path.filter(|_| !is_stale) {
             self.note_path(claim.from, path);
+            if path == Path::Direct {
+                self.end_trials_of(route);
+            }
         }
         let stream = (stream, tried_path.unwrap_or(Path::Direct));
         self.open(route);

@@ -654,6 +654,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         });
     }
 
+    /// The peer has brought a channel back to the direct path. A detour that passed its trial now would undo that.
+    pub(super) fn end_trials_of(&mut self, route: Route) {
+        self.end_attempts(|attempt| attempt.purpose == Purpose::Channel(route));
+    }
+
     fn end_attempts(&mut self, is_over: impl Fn(&Attempt<L::Stream>) -> bool) {
         for (number, attempt) in std::mem::take(&mut self.detours.attempts) {
             if is_over(&attempt) {

@@ -613,7 +613,9 @@ impl<S> Channel<S> {
         path: Path,
     ) {
         // A path that has passed its trial wins against the standbys that the peer has opened meanwhile.
-        let lead = if ends == Ends::AFTER_TRIAL { TOLERATED_FAILURES } else { 1 };
+        // A return also wins against the detour that the peer takes again, if the reset of the old one reaches it first.
+        let lead =
+            if ends == Ends::AFTER_TRIAL { TOLERATED_FAILURES + u32::from(path == Path::Direct) } else { 1 };
         self.own_generation = self.own_generation.max(self.peer_generation) + lead;
         let hello = Hello::new(&cx.secret, self.claim(cx.me, self.own_generation), ends);
         self.adopt(cx, (stream, path), self.own_generation, Greeting::new(hello, true));
@@ -664,11 +666,9 @@ impl<S> Channel<S> {
         hello: &Hello,
         generation: u32,
     ) -> bool {
-        let is_fresh = generation > self.peer_generation;
+        let is_superseded = self.supersedes(cx.me, generation);
         self.peer_generation = self.peer_generation.max(generation);
-        // Both ends rank two connections alike: the later generation wins, and of two that crossed, the lower process's.
-        let wins = |open: &Connection<S>| (generation, cx.me) > (open.generation, self.route.peer);
-        if !is_fresh || !self.connection.as_ref().is_none_or(wins) {
+        if is_superseded {
             cx.link.close(stream, Ending::Abort);
             return false;
         }
@@ -697,6 +697,13 @@ impl<S> Channel<S> {
         self.flush(cx);
         self.watch(cx);
         true
+    }
+
+    /// Whether the channel has something better than the peer's connection of this `generation`.
+    pub fn supersedes(&self, me: Process, generation: u32) -> bool {
+        // Both ends rank two connections alike: the later generation wins, and of two that crossed, the lower process's.
+        let wins = |open: &Connection<S>| (generation, me) > (open.generation, self.route.peer);
+        generation <= self.peer_generation || !self.connection.as_ref().is_none_or(wins)
     }
 
     fn adopt(
