@@ -546,6 +546,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Idle spares replace ranks that obey SIGTERM, so the job runs on](spares_keep_a_terminated_job_running.md)
 - [A provider that spun inside a call hung the job](spinning_provider_hangs_the_job.md)
 - [An answer that came late was taken for a new one](stale-answers.md)
+- [A stale detour undid the return to the direct path](stale-detour-undoes-a-return.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](stale-handles.md)
 - [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](stale-pmi-fd.md)
 - [Stalled communicators put off the error of another](stalled-communicators.md)

@@ -80,6 +80,26 @@ fn they_go_back_once_it_has_healed() {
     }
 }
 
+/// A lost packet lets the reset of the old connection overtake the hello of the new one. The peer then tries the detour again.
+#[test]
+fn they_go_back_only_once() {
+    for seed in seeds(200) {
+        let mut job = Job::on_a_detour(3, CUT, &[[0, 1]], seed);
+        job.world().bad_links.clear();
+        job.world().weather.loss = 30;
+        let end = job.now() + RETURN_DELAY + ms(2000);
+        while job.now() < end {
+            job.send(0, 1, 8);
+            job.send(1, 0, 8);
+            job.run_for(ms(10));
+        }
+        for (me, peer) in [(0, 1), (1, 0)] {
+            let advice = job.members[me].channels.cx.advice(peer).get();
+            assert!(advice.version <= 2, "seed {seed}: {advice:?}");
+        }
+    }
+}
+
 #[test]
 fn a_relay_that_stops_or_loses_power_is_replaced() {
     for (fault, ways, seed) in faults() {
