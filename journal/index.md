@@ -157,6 +157,7 @@
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
 - [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
+- [rare-failures](rare-failures.md): looping the tests under load, and the three bugs behind their rare failures.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [trial-of-mixed-faults](trial-of-mixed-faults.md): compression beside every kind of call, and faults during a move, where a lost recruit failed the job.
