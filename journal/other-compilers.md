@@ -29,7 +29,7 @@ The first sample, of 960 cells of the two modules with flang 19, had 890 right a
 | Cells | Cause | What was done |
 |---|---|---|
 | A vector subscript in a receive | flang passes a copy, and says nothing. `asynchronous` makes gfortran refuse it, but not flang | Written buffers are `intent(inout)`, so it does not compile. The cost is that an `intent(in)` array at a broadcast's root does not either. The result of a reduce or a gather is left out, since ranks that are not the root often pass `0` |
-| A vector subscript in a persistent send, or in `MPI_Get_address` | The same copy | Not promised, since [its descriptor is that of any array](trial-of-sites.md#cells-that-stay-wrong). `intent(inout)` there would refuse every `intent(in)` array in an `MPI_Isend` |
+| A vector subscript in a persistent send, or in `MPI_Get_address` | The same copy | The send is [refused as the copy is freed](#copies-in-nonblocking-calls). `intent(inout)` there would refuse every `intent(in)` array in an `MPI_Isend` |
 | `-fdefault-real-8` under CMake | CMake asks `mpifort` for its flags once, and never shows it the project's | Most such calls are refused by their buffers. `MPI_Type_size`, `MPI_Get_count` and a count that happens to fill the buffer are wrong, as with gfortran without the plug-in. Not promised, and documented with its remedy |
 | A `class(cell)` array whose elements are of an extended type | The cell means the elements without the added part, and the descriptor rightly has them whole | The cell is left out for these compilers |
 | `%VAL`, `%REF`, a dummy `type(*) :: x(*)`, and dummies of assumed rank | Not standard, or "not yet implemented" in flang 19 | They do not compile |
@@ -43,12 +43,33 @@ A commit flushed only gfortran's units, and only those were put back in place af
 | Way | Verdict |
 |---|---|
 | Call flang's runtime, as is done for gfortran's | It is linked statically, its call for all units has a C++ name, and the next compiler would lose records again |
-| Have the modules' code give the library a function as it loads | Every program would need the runtime's I/O, and the function could be unloaded |
-| Stand before `MPIX_Run_resilient` and `MPIX_Checkpoint_commit`, in standard Fortran | Chosen. `units.f90` is a member of the archive that only a resilient program links |
+| Stand before `MPIX_Run_resilient` and `MPIX_Checkpoint_commit`, in standard Fortran | The first mend. A loop or a commit that was called from C passed it by, and so did units above 9999. Both lost records with status 0 |
+| Have the modules' code give the library a function as it loads | The function could be unloaded |
+| Link three functions in standard Fortran into the program, and have each commit find them by name | Chosen. A note of `blocks.c` leads to them even in a stripped file |
 
-A commit asks about each unit from -4096 to 9999, and flushes those that can write. With flang 19 the best of 200 empty commits went from 0.38 to 0.87 ms, on busy cores.
+A commit asks about each unit from -4096 to 9999, and flushes those that can write. With flang 19 that took the best of 200 empty commits from 0.38 to 0.87 ms, on busy cores.
+Higher units are found by `inquire(file=)`. flang compares the name as the program has spelt it, so the library tries each tail of each path that it has seen opened.
 Standard Fortran cannot seek in a sequential unit, so the loop refuses a file that is open for writing as it begins. That includes input which was opened without `action='read'`.
-A loop or a commit that is called from C passes these checks by.
+
+A driver in C may link flang's runtime by hand, and then has no such functions. It is refused if it has an open file of no known owner. The runtime is known by a text of its own, which outlasts stripping.
+That also refuses a C++ stream in such a program, since a descriptor does not say who has opened it. Intel's text was read from its runtime, and no program of ifx was run. Cray's and NVIDIA's runtimes are not recognised.
+
+Tried with flang 19: a stripped program, a driver in C, and Fortran in a shared library, each linked with and without `mpifort`. All kept their records or were refused.
+
+## Copies in nonblocking calls
+
+[A trial](trial-of-sites.md#cells-that-stay-wrong) ruled that these cannot be told, since a copy's descriptor is that of any array. That was wrong: the copy is freed as the call returns, and no right program frees a buffer under its request.
+
+| Way to see that | Verdict |
+|---|---|
+| Ask `malloc` at the wait whether the block is free | It may have a new owner by then |
+| A hidden `free` in the program | It would also hide that of an allocator which the program links in |
+| `-Wl,--wrap=free`, with a wrapper in standard Fortran | Chosen. The library already kept each thread's last buffers for gfortran's packing |
+
+Each `free` of the program's own code gains a call and a look at a thread's variable, and each nonblocking call of the modules takes a lock. Neither was timed.
+In 374 cells of the matrix with flang 19, one for each form in `mpif.h` and in `use mpi`, with a receive or a persistent send, 256 were right and 111 refused, and 6 did not compile.
+One was wrong: an `associate` name for a vector subscript, whose copy lives on while the array changes. That is so without MPI too.
+Nothing is freed under a request if the copy is on the stack, or if the call is blocking or only takes an address. Those are still not promised.
 
 ## Not tried
 

@@ -1,4 +1,5 @@
-! Units in the resilient loop, for a compiler whose runtime the library does not know. With an argument, one is opened too early.
+! Units in the resilient loop, for a compiler whose runtime the library does not know. The loop and the commit are called from C.
+! With an argument, a unit is opened too early.
 module series
   use, intrinsic :: iso_c_binding
   use mpi_f08
@@ -8,14 +9,25 @@ module series
       import
       character(kind=c_char) :: command(*)
     end function
+    subroutine run_from_c(model) bind(c)
+      import
+      type(c_funptr), value :: model
+    end subroutine
+    subroutine commit_from_c() bind(c)
+    end subroutine
   end interface
 contains
-  subroutine model()
+  subroutine model() bind(c)
     integer :: unit
     open (newunit=unit, file='series', access='stream', form='formatted')
-    write (unit, '(a)') 'committed'
+    open (1000000, file='.//far')
+    write (unit, '(a)') 'from Fortran'
     call MPIX_Checkpoint_commit()
-    if (system('grep -q committed series' // c_null_char) /= 0) error stop 'the commit has not written the record'
+    if (system('grep -q Fortran series' // c_null_char) /= 0) error stop 'the commit has not written the record'
+    write (unit, '(a)') 'from C'
+    write (1000000, '(a)') 'from C'
+    call commit_from_c()
+    if (system('grep -q C series && grep -q C far' // c_null_char) /= 0) error stop 'the commit from C has not written the records'
   end subroutine
 end module
 
@@ -26,7 +38,7 @@ program other_units
   open (10, file='/dev/null')
   open (11, status='scratch')
   if (command_argument_count() > 0) open (12, file='early')
-  call MPIX_Run_resilient(model)
+  call run_from_c(c_funloc(model))
   call MPI_Finalize()
   print '(a)', 'passed'
 end program

@@ -57,6 +57,7 @@ impl<'job> Checkpoints<'job> {
     /// For a binding. Gives every rank its image of the checkpoint from which this pass starts. All ranks call it.
     pub fn begin(world: &Communicator<'job>) -> Result<Self> {
         let setup = Setup::end().map_err(of_system)?;
+        setup.check_open_files().map_err(of_system)?;
         let mut checkpoints = Self::new(world.duplicate()?)?;
         let number = checkpoints.begin_pass()?;
         checkpoints.settle_files(setup)?;

@@ -80,15 +80,19 @@ __attribute__((weak)) void mpi_shoal_end_of_program(void) {}
 __attribute__((weak)) void _gfortran_flush_i4(void), _gfortran_st_flush(void), _gfortran_st_write_done(void),
     _gfortran_transfer_array(void), _gfortran_st_open(void);
 
+/* A commit flushes another compiler's units by these. See generate/units.f90. */
+__attribute__((weak)) void shoal_unit_of_file(void), shoal_output_of_unit(void), shoal_flush_unit(void);
+
 #define NAMED(function) {#function, function}
 
-/* A note leads an abort to these, even if their symbols are hidden and stripped. See crates/os/src/elf.rs. */
+/* A note leads an abort or a commit to these, even if their symbols are hidden and stripped. See crates/os/src/elf.rs. */
 __attribute__((used)) static const struct {
     const char *name;
     void (*address)(void);
 } noted[] __asm__("shoal_noted") = {
     NAMED(_gfortran_flush_i4), NAMED(_gfortran_st_flush), NAMED(_gfortran_st_write_done), NAMED(_gfortran_transfer_array),
-    NAMED(_gfortran_st_open), NAMED(mpi_shoal_end_of_program), {0, 0}};
+    NAMED(_gfortran_st_open), NAMED(mpi_shoal_end_of_program), NAMED(shoal_unit_of_file), NAMED(shoal_output_of_unit),
+    NAMED(shoal_flush_unit), {0, 0}};
 
 __asm__(".pushsection .note.shoal, \"a\", %note\n"
         ".balign 4\n.long 6, 4, 1\n.asciz \"Shoal\"\n"

@@ -8,6 +8,7 @@
 pub mod beginning;
 pub mod exit;
 pub mod files;
+mod foreign_units;
 mod fork_safe_list;
 mod fortran_runtime;
 mod fortran_units;

@@ -85,6 +85,9 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The units that are flushed one by one. `NEWUNIT=` counts down from -10 and reuses numbers. Higher units go together.
 pub const FORTRAN_UNITS: Range<i32> = -4096..1024;
 
+/// The units of other compilers that a commit asks about. It finds the rest by the names of their files.
+pub const FOREIGN_UNITS: Range<i32> = -4096..10_000;
+
 /// Where the higher units end that are flushed one by one if a bad unit keeps them from going together.
 pub const HIGH_FORTRAN_UNITS: i32 = 1 << 17;
 

@@ -130,8 +130,11 @@ class Cell:
         if self.form in KINDS and "described" in self.traits() and self.form not in ("type_size", "probe"):
             return False
         if not IS_GFORTRAN:
-            is_copied = "kept" in self.traits() and self.form.endswith("vector")
-            return "bare" in self.traits() or is_copied or (self.hides_flags() and self.flags == "wide")
+            is_bare, is_copied = "bare" in self.traits(), self.form.endswith("vector")
+            # A copy is seen as it is freed, but that of an associate name outlasts the request.
+            if self.form in BUFFERS and self.call in ("irecv", "persistent"):
+                return is_copied and "associated" in self.traits()
+            return is_bare or (is_copied and self.call == "address") or (self.hides_flags() and self.flags == "wide")
         may_lose_stores = {"bare", "kept"} <= self.traits() and "-O" in FLAGS[self.flags]
         return names_a_wrong_size or (self.build == "by-hand" and (self.may_be_refused() or may_lose_stores))
 

@@ -127,7 +127,9 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
         rm "$PREFIX"/include/*.mod
         mpifort -std=f2018 "$PROJECT/count.f90" -o direct
         mpifort "$PROJECT/../fortran/check.f90" "$PROJECT/../fortran/f08.f90" -o f08
-        mpifort "$PROJECT/../fortran/other_units.f90" -o units
+        mpicc -c "$PROJECT/../fortran/other_commit.c"
+        mpifort "$PROJECT/../fortran/other_units.f90" other_commit.o -o units
+        mpifort "$PROJECT/../fortran/other_copies.f90" -o copies
         FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
         nm direct | grep -q mpi_allreduce_f08ts_cfi
         test "$(ls cache/shoal | wc -l)" = 1
@@ -139,6 +141,21 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
     assert_eq!(tree.shell("mpiexec -n 1 ./units"), "passed\n");
     let refusal = tree.shell("if mpiexec -n 1 ./units early 2>&1; then exit 1; fi");
     assert!(refusal.contains("the file early is open for writing as the resilient loop begins"), "{refusal}");
+    assert_eq!(tree.shell("mpiexec -n 1 ./copies"), "passed\n");
+    let refusal = tree.shell("if mpiexec -n 1 ./copies expression 2>&1; then exit 1; fi");
+    assert!(refusal.contains("MPI_Isend: its buffer has been freed"), "{refusal}");
+}
+
+#[test]
+fn a_commit_from_c_flushes_another_compilers_units_or_else_is_refused() {
+    let tree = Moved::to("moved");
+    tree.shell(
+        r#"mpicc -DLINKED -rdynamic "$PROJECT/../fortran/other_runtime.c" -o linked
+        mpicc -s "$PROJECT/../fortran/other_runtime.c" -o bare"#,
+    );
+    assert_eq!(tree.shell("mpiexec -n 1 ./linked"), "passed\n");
+    let refusal = tree.shell("if mpiexec -n 1 ./bare 2>&1; then exit 1; fi");
+    assert!(refusal.contains("records: it may be a Fortran unit, which a commit cannot flush"), "{refusal}");
 }
 
 #[test]

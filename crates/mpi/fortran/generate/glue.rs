@@ -228,20 +228,27 @@ impl Body {
             let left = if kind.base == "Request" { format!("&{name}_c") } else { "&[]".to_owned() };
             self.after += &format!("holders.release_all_but({left});");
         }
-        if procedure.has_interface {
-            return;
-        }
         let used = |it: &Parameter| {
-            format!("if {} {{ {} }} else {{ null_mut() }}", is_used(procedure, it.name), it.name)
+            let address = address_of(procedure, it.name);
+            format!("if {} {{ {address} }} else {{ null_mut() }}", is_used(procedure, it.name))
         };
         let buffers = procedure.buffers().map(used).collect::<Vec<_>>().join(", ");
-        self.checks += &format!("let used = [{buffers}]; packing::check(&used);");
-        if procedure.keeps_addresses() {
-            let find = |base| procedure.arguments().find(|it| it.kind.base == base);
-            let holder = ["Request", "Win", "File"].into_iter().find_map(find);
-            let holder = holder.map_or("None".to_owned(), |it| format!("Some({}_c[0])", it.name));
-            let call = prefixed(procedure.name()) + ": ";
-            self.after += &format!("if code == 0 {{ packing::keep({call:?}, &used, {holder}); }}");
+        let find = |base| procedure.arguments().find(|it| it.kind.base == base);
+        // What has been detached is needed no more.
+        let holder = ["Request", "Win", "File"]
+            .into_iter()
+            .find_map(find)
+            .filter(|_| procedure.name() != "Win_detach");
+        let held = holder.map_or("None".to_owned(), |it| format!("Some({}_c[0])", it.name));
+        let keep = |used| format!("packing::keep({:?}, &{used}, {held});", prefixed(procedure.name()) + ": ");
+        if !procedure.has_interface {
+            self.checks += &format!("let used = [{buffers}]; packing::check(&used);");
+            if procedure.keeps_addresses() {
+                self.after += &format!("if code == 0 {{ {} }}", keep("used".to_owned()));
+            }
+        } else if procedure.takes_descriptors() && procedure.keeps_addresses() && holder.is_some() {
+            self.after +=
+                &format!("if code == 0 && dialect::is_in_use() {{ {} }}", keep(format!("[{buffers}]")));
         }
     }
 

@@ -110,6 +110,12 @@ impl Dialect {
     }
 }
 
+/// Whether any part of the program has such a compiler's modules.
+#[inline]
+pub fn is_in_use() -> bool {
+    DIALECT.get().is_some()
+}
+
 pub unsafe fn convert(descriptor: Ref) -> Converted {
     let Some(dialect) = DIALECT.get().and_then(Option::as_ref).filter(|_| !HAS_SEVERAL.load(Relaxed)) else {
         refuse_unknown()

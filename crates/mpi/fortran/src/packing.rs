@@ -3,6 +3,9 @@
 //! Such a call gets only an address. But just before it, the program gives the array's descriptor to libgfortran's
 //! `internal_pack`, and if that made a copy, calls `internal_unpack` and frees it. `blocks.c` sends those two here, so this library
 //! learns of an address that may be [wrong](crate::section), and of a copy that is freed under a pending request.
+//!
+//! Other compilers make their copies unseen, for calls with an interface too. But they free them as the call returns, and
+//! `mpifort` has the linker send `free` here.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -94,6 +97,21 @@ impl Holders {
         for done in self.0.iter().filter(|it| it.is_some_and(|it| !pending.contains(&it))) {
             holders().retain(|_, holder| !Arc::ptr_eq(holder, done));
         }
+    }
+}
+
+/// Called by `units.f90`, for each block that a program of another compiler frees.
+#[unsafe(no_mangle)]
+extern "C" fn mpi_shoal_note_free(block: Ref) {
+    let (call, kept) = KEPT.get();
+    // A call that only notes the address has no holder, and an array may well be deallocated right after that.
+    let is_held = || holders().get(&this_thread()).is_some_and(|holder| holder.is_some());
+    if !block.is_null() && kept.contains(&block) && is_held() {
+        let _call = NamedCall::enter(call);
+        refuse(
+            "its buffer has been freed while the call still needs it, so it is a temporary copy that the compiler has made of \
+             an expression, a vector subscript or, without an interface, a section with gaps; pass a variable, and use mpi",
+        );
     }
 }
 

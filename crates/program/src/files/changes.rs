@@ -113,6 +113,11 @@ impl Log {
     }
 }
 
+/// The paths that have been opened for writing, each ending as the program has spelt it.
+pub fn written_paths() -> Vec<PathBuf> {
+    entries(&log().entries).filter(|it| it.0 == WRITTEN).map(|it| it.1.into()).collect()
+}
+
 /// Empties the log. Each kind and path comes once, with its first stamp.
 fn take() -> BTreeMap<(u8, PathBuf), u64> {
     let mut log = log();

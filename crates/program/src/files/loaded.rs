@@ -24,4 +24,4 @@ macro_rules! loaded_functions {
     };
 }
 
-pub(super) use loaded_functions;
+pub(crate) use loaded_functions;

@@ -15,7 +15,7 @@ mod drafts;
 mod formats;
 mod hdf5_mark;
 pub(crate) mod hold;
-mod loaded;
+pub(crate) mod loaded;
 mod manifest;
 mod mapped;
 mod places;
@@ -37,6 +37,7 @@ pub use self::manifest::Manifest;
 use self::manifest::stamp;
 use self::python::Python;
 use crate::exit::{descriptors_with_output, streams_of, with_streams_of, with_unwritten_streams_of};
+use crate::foreign_units::{self, ForeignUnits};
 use crate::fortran_units::Units;
 use crate::interception::{seen, unseen};
 use crate::limits::{REST_TIMEOUT, UNIT_TIMEOUT};
@@ -100,6 +101,7 @@ fn flush_all(open: &[OpenFile]) -> io::Result<()> {
     flush_libraries(&bare, open)?;
     flush_cpp(&outputs)?;
     drop(python);
+    flush_foreign_units(&bare)?;
     flush_streams(&outputs, units.as_ref())
 }
 
@@ -124,6 +126,17 @@ fn flush_libraries(bare: &[&OpenFile], open: &[OpenFile]) -> io::Result<()> {
     // SAFETY: the other threads are held outside.
     seen(|| unsafe { libraries.flush(open) })?;
     undo::end_logs(|_| true)
+}
+
+fn flush_foreign_units(bare: &[&OpenFile]) -> io::Result<()> {
+    let units = ForeignUnits::find();
+    units.look_for(|| {
+        changes::written_paths().into_iter().chain(bare.iter().map(|it| it.path.clone())).collect()
+    });
+    units.flush()?;
+    foreign_units::check_reachable(
+        bare.iter().copied().filter(|it| formats::format_of(it.descriptor).is_none()),
+    )
 }
 
 fn flush_cpp(outputs: &[OpenFile]) -> io::Result<()> {

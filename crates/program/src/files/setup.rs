@@ -14,6 +14,7 @@ use super::formats::{self, Libraries};
 use super::manifest::{self, HOME, Manifest, name_of, stamp};
 use super::reconnect::{reconnect, remap};
 use super::{changes, places, start, undo};
+use crate::foreign_units::ForeignUnits;
 use crate::interception::unseen;
 use crate::open_files::{OpenFile, cannot_write, list_regular};
 
@@ -53,6 +54,11 @@ impl Setup {
         let drafted = drafts.iter().flat_map(|drafts| drafts.all.keys().cloned());
         let (touched, claimed) = unseen(changes::take_paths);
         Ok(Self { touched: touched.into_iter().chain(drafted).collect(), claimed, drafts })
+    }
+
+    /// Fails if it has left a file open that could not be put back in its place after a recovery.
+    pub fn check_open_files(&self) -> io::Result<()> {
+        ForeignUnits::find().check_none_is_open()
     }
 
     /// The names that it has made by calls that fail if they are there, as a list of paths that fits in a variable.
