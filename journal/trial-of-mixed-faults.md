@@ -27,7 +27,7 @@ No job computed a wrong value. The finds:
 | Find | State |
 |---|---|
 | **A recruit that died during the hand-over failed the job at its very end,** in `MPI_Finalize`, 3 times of 3. Only a shrink or a rebuild excuses a dead process, and the one that followed was of a communicator without the recruit | Mended by the author: the survivors of a failed exchange shrink it. Then 24 jobs with kills passed, 7 of them with that loss |
-| If the drained node is cut off for good, the job goes on with spares, but `shoal drain` was still silent after 60 s, twice. Probably it waits for that node's keepers, which it could reach and which wait for a quorum | Open |
+| If the drained node is cut off for good, the job goes on with spares, but `shoal drain` was still silent after 60 s, twice. Probably it waits for that node's keepers, which it could reach and which wait for a quorum | [Mended](moves.md#wrong-guesses) |
 | With 3% loss that job ran into its limit of 100 s, after all ranks had the right answer. Without a move it takes 46 s for two commits, 52 s with compression off, and 49 s in the release before | Not new, and not traced |
 
 ## Progress while the program computes

@@ -126,6 +126,17 @@ fn a_drain_that_cannot_work_is_refused_and_starts_nothing() {
 }
 
 #[test]
+fn a_drain_does_not_wait_for_keepers_that_are_cut_off() {
+    let site = Site::new();
+    let job = limping(&site, 4, "").options("--fault cut:node=1@3s").layout("3x2").start("going on from");
+    let mut drain = drain_command(&job, "node1").spawn().unwrap();
+    let status = std::cell::RefCell::new(|| drain.try_wait().unwrap());
+    job.await_printed("the end of the drain", |_| status.borrow_mut()().is_some());
+    assert!(drain.wait().unwrap().success(), "{}", job.printed());
+    finish(&site, job);
+}
+
+#[test]
 fn ranks_go_back_from_a_node_that_computes_other_bits_or_fails() {
     for (words, why) in [
         ("strange=node3", "the new one computes other values"),

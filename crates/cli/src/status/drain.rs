@@ -1,14 +1,14 @@
 //! `shoal drain`: moving a node's ranks to spares, so that it can be taken out of a running job.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Answer, Asker, Drain, Query, Question};
 use shoal_plan::{Node, Rank};
 
 use super::find::Job;
-use super::limits::DRAIN_POLL;
+use super::limits::{CENSUS_PERIOD, DRAIN_POLL, UNHEARD_CENSUSES};
 use crate::print;
 
 /// Move a node's ranks to spares at the next commit, and wait until the job has left it
@@ -25,23 +25,35 @@ pub struct Options {
 
 pub fn drain(Options { node, pid }: &Options) -> Result<u8> {
     let jobs = super::started_jobs(*pid)?;
-    let [job] = &jobs[..] else {
+    // A node that was cut off may still have the models of an earlier pass.
+    let key = |job: &Job| *job.keepers.as_deref().unwrap_or(job).overview.key.expose();
+    let Some(job) = jobs.first().filter(|first| jobs.iter().all(|job| key(job) == key(first))) else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
     let mut drainer = Drainer::begin(job, node, Duration::MAX)?;
-    if drainer.await_end(|| true) {
-        print::line(&match drainer.has_idle_spares {
-            true => {
-                format!("{node} has no ranks, but the job may still take its idle spares until you end them.")
-            }
-            false => format!("The job has left {node}."),
-        })?;
-        return Ok(0);
+    let (status, text) = match drainer.await_end(|| true) {
+        End::Left if drainer.has_idle_spares => (
+            0,
+            format!("{node} has no ranks, but the job may still take its idle spares until you end them."),
+        ),
+        End::Left => (0, format!("The job has left {node}.")),
+        End::Lost => (0, format!("The job has lost {node}, and has no ranks there.")),
+        End::Kept => (
+            1,
+            format!(
+                "the job still has ranks on {node}: it has run out of spares, has left its loop, or has given the move up"
+            ),
+        ),
+        End::Unheard => (
+            1,
+            format!("the job may still have ranks on {node}: most of its nodes cannot be reached from here"),
+        ),
+    };
+    match status {
+        0 => print::line(&text)?,
+        _ => eprintln!("shoal: {text}"),
     }
-    eprintln!(
-        "shoal: the job still has ranks on {node}: it has run out of spares, has left its loop, or has given the move up"
-    );
-    Ok(1)
+    Ok(status)
 }
 
 /// For a launcher of one node. Returns whether a commit within `time` has moved its ranks, and no idle spare is left.
@@ -51,7 +63,18 @@ pub fn drain_own_node(time: Duration, is_wanted: impl Fn() -> bool) -> bool {
     let [job] = &jobs[..] else { return false };
     let name = &job.overview.directory.node(job.overview.node).name;
     Drainer::begin(job, name, time)
-        .is_ok_and(|mut drainer| drainer.await_end(is_wanted) && !drainer.has_idle_spares)
+        .is_ok_and(|mut drainer| drainer.await_end(is_wanted) == End::Left && !drainer.has_idle_spares)
+}
+
+/// How a drain has ended.
+#[derive(PartialEq)]
+enum End {
+    Left,
+    /// The job has left the node out, though its keepers still answer.
+    Lost,
+    Kept,
+    /// This machine is cut off from most of the job.
+    Unheard,
 }
 
 /// A drain that has been asked for.
@@ -88,7 +111,6 @@ impl<'job> Drainer<'job> {
         ensure!(working.iter().all(|(_, it)| it.is_movable), FIXED);
         let (ranks, spares) =
             (working.len(), working.iter().map(|(_, it)| it.spares_elsewhere).min().unwrap_or(0));
-        ensure!(ranks <= spares, "{name} has {ranks} ranks, and the other nodes have {spares} idle spares");
         let mut drainer = Self {
             asker,
             nodes,
@@ -96,6 +118,11 @@ impl<'job> Drainer<'job> {
             keepers: working.iter().map(|it| it.0).collect(),
             has_idle_spares: !idle.is_empty(),
         };
+        // Keepers that are cut off know of no spares.
+        ensure!(
+            ranks <= spares || drainer.take_census() == Some(End::Lost),
+            "{name} has {ranks} ranks, and the other nodes have {spares} idle spares"
+        );
         ensure!(ranks + idle.len() > 0 || !drainer.has_ranks(), "{name} does not answer");
         // A spare there that gets a rank later then hands it on.
         ask(&mut drainer.asker, &Vec::from_iter(working.iter().chain(&idle).map(|it| it.0)), Some(time));
@@ -109,18 +136,41 @@ impl<'job> Drainer<'job> {
         matches!(working, Some(Answer::Nodes(bits)) if self.nodes.iter().any(|&node| super::has_bit(&bits, node)))
     }
 
-    /// Returns whether the job has left the node. The request is withdrawn once it `is_wanted` no more.
-    fn await_end(&mut self, is_wanted: impl Fn() -> bool) -> bool {
-        while is_wanted() {
+    /// Asks every other node, since the keepers of one that is cut off cannot know that the job has gone on without them.
+    fn take_census(&mut self) -> Option<End> {
+        let inquiries = Vec::from_iter(self.others.iter().map(|&node| (node, Question::FailedNodes)));
+        let failed = |answer| if let Some(Answer::Nodes(bits)) = answer { Some(bits) } else { None };
+        let answers = Vec::from_iter(self.asker.ask(&inquiries).into_iter().filter_map(failed));
+        if answers.iter().any(|bits| self.nodes.iter().all(|&node| super::has_bit(bits, node))) {
+            return Some(End::Lost);
+        }
+        let living =
+            self.others.iter().filter(|&&node| !answers.iter().any(|bits| super::has_bit(bits, node)));
+        (2 * answers.len() <= living.count()).then_some(End::Unheard)
+    }
+
+    /// The request is withdrawn once it `is_wanted` no more.
+    fn await_end(&mut self, is_wanted: impl Fn() -> bool) -> End {
+        let (mut counted_at, mut unheard) = (Instant::now(), 0);
+        while is_wanted() && unheard < UNHEARD_CENSUSES {
             let answers = ask(&mut self.asker, &self.keepers, None);
             if answers.iter().any(|(_, it)| !it.is_asked || !it.is_movable) {
                 break;
             } else if answers.is_empty() && !self.has_ranks() {
-                return true;
+                return End::Left;
+            } else if counted_at.elapsed() >= CENSUS_PERIOD {
+                unheard = match self.take_census() {
+                    Some(End::Unheard) => unheard + 1,
+                    // Keepers that have moved out may have ended since they answered.
+                    Some(_) if ask(&mut self.asker, &self.keepers, None).is_empty() => return End::Left,
+                    Some(end) => return end,
+                    None => 0,
+                };
+                counted_at = Instant::now();
             }
             thread::sleep(DRAIN_POLL);
         }
         ask(&mut self.asker, &self.keepers, Some(Duration::ZERO));
-        false
+        if unheard < UNHEARD_CENSUSES { End::Kept } else { End::Unheard }
     }
 }

@@ -56,6 +56,10 @@ pub const PARTNERS_SHARE_OF_LOSSES: f64 = 0.9;
 /// How often a node that is being drained is asked how that stands.
 pub const DRAIN_POLL: Duration = Duration::from_millis(100);
 
+/// How often all other nodes are asked whether they have lost it. The drain is given up once most have missed so many rounds.
+pub const CENSUS_PERIOD: Duration = Duration::from_secs(5);
+pub const UNHEARD_CENSUSES: u32 = 4;
+
 /// The most lines in a section of the screen, and the most ranges in a list of ranks.
 pub const SHOWN_ROWS: usize = 4;
 pub const SHOWN_RANGES: usize = 4;
