@@ -46,11 +46,13 @@ SIGTERM to one node's launcher moved its ranks, and no death was reported. On a 
 - **Taking a rank's wait for a core off its computing can only excuse a node.** It also took the others' to nothing, and a lead of 3 read as 16. Now only the suspect's figure is reduced.
 - **The next rebuild excuses whoever a move has lost.** It rebuilds the old communicator, so a recruit that died in the hand-over failed a right job in `MPI_Finalize`. A tester found that. A failed exchange now ends with a shrink.
 - **Every model says why the pass ends.** The first to do so has the others killed. If only those that leave had spoken, their keepers took the reason along: the move was not announced, and its record counted as cut short. A test failed so under load. The exchange now begins by sharing the reason.
+- **A drain is over once the node's keepers stop answering.** Those of a node that is cut off answer for an hour, and never learn that the job has left them out. Now all other nodes are asked every 5 s. Such a node's old models also made `shoal drain` see several jobs.
 - **A flood is harmless to its sender.** A launcher heard the echo of its own SIGTERM, took it for another's, and gave up the drain.
 
 ## What stands in the way
 
 - A keeper that a move has left over exits. It cannot be a spare again, since the failure log only ever grows. So a move in vain costs a node's worth of spares, which is why they are bounded.
 - A move waits for a commit. A model that commits every ten minutes limps for up to twenty.
-- A model that has forgotten state, and would have ended right if left on its slow node, is refused after a move as after a fault.
+- A model that has forgotten state, and would have ended right if left on its slow node, is refused after a move as after a fault ([test](../tests/known/forgetful_model_is_refused_after_a_move)). Going back to the old node does not help, since the state died with the old models.
+  If those were only suspended, the new pass would by then have written its wrong values over their records, and they would end with status 0. So it takes [a probe](proof-of-recovery.md#trying-to-close-those). The error names the setting that prevents such moves.
 - Not measured: a run of ten minutes with a fault of another kind each minute, from which the share of time lost to one fault an hour would follow.

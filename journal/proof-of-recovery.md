@@ -65,6 +65,23 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.
 
+## Trying to close those
+
+| Kind | Design | Result |
+|---|---|---|
+| An array has moved, and its old block has a new owner | During a check, see the program's `free` and `realloc`. Refuse a freed array that stands still, or whose difference would be excused | Built. A model of 20 steps gave 31607 and 1000 for 2000, and is now refused. One that gets the same block back still passes. It costs a system call for each `free`, from a recovery until its next commit |
+| The same, but nothing is freed, as with static arrays | None. A place that the model has left, and that varies, is a protected timer beside state that reaches no protected array | Cannot be told |
+| A job that resumes | Rehearse two steps after its first commit: [one line](rehearse-on-resuming.patch) | Built, and not adopted. See below |
+| State that acts late in an interval | Rehearse a whole interval after a job's first recovery | Not built. That recovery would repeat an interval more, and a forcing that is read once a day still escapes commits that come each hour |
+| A fault just after a commit, or after the last | A check after the fault cannot help, since every process that had the state is dead. Only replay, or a rehearsal before any fault, has something to compare | Not built. A rehearsal by default would refuse models that run right without faults, and repeat output in every job |
+
+**Rehearsing on resuming** refuses a model that reads on in its forcing. But it repeats two steps in a job that has met no fault, so a chain of jobs that appends to a series, and is right today, would get records twice with status 0.
+It also refused a right model whose array grows in the resumed job, and five aborted jobs of one commit each left five checkpoints, since each kept its origin for a check that never came.
+The safe form rehearses only if the earlier job had stepped on from that checkpoint, since those steps are repeated anyway. That takes a mark on the disk, and was not built.
+
+**What would close the rest** is a *probe*: a second process for each rank, started from a checkpoint while the first waits, whose files are all drafts and whose output is dropped. It could replay an interval and leave no trace.
+It needs twice the memory, a keeper that serves two models, and drafts for MPI's files and for commands.
+
 ## Whom it refuses wrongly
 
 Each of these does compute other protected arrays after a restart, always the same ones, and needs `SHOAL_PROOF=off` or a small change:

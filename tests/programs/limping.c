@@ -2,7 +2,9 @@
  * Each rank says where it is whenever it starts. At the end each computes all steps again by itself, and compares.
  *
  *   state=BYTES    how much more it protects
+ *   forecast=yes   steps take 20 ms and an alltoall, a commit comes after every 250th, and rank 0 prints the time of each
  *   strange=NODE   on that node it computes other bits
+ *   forgets=yes    each step needs a count that is not protected
  *   hostile=NODE   on that node it aborts
  *   shifts=STEPS   one node in turn has three times the work, for so many steps in twice as many
  * A step takes three times as long on a node for which the file `slow-NODE` exists. */
@@ -12,13 +14,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 #define WORLD MPI_COMM_WORLD
-enum { INTERVAL = 20, STEP_US = 4000 };
+enum { BLOCK_BYTES = 32 << 10 };
 
 static char **words, node[MPI_MAX_PROCESSOR_NAME];
-static int rank, size, ranks_on_node;
+static int rank, size, ranks_on_node, interval = 20, step_us = 4000;
 
 static const char *option(const char *name) {
     for (char **word = words; *word; word++)
@@ -51,7 +54,7 @@ static void compute(long step) {
     snprintf(mark, sizeof mark, "slow-%s", node);
     long spell = atol(option("shifts=")), turn = spell ? step / spell : 0;
     int is_heavy = turn % 2 && turn / 2 % (size / ranks_on_node) == rank / ranks_on_node;
-    usleep(STEP_US * (is_heavy || !access(mark, F_OK) ? 3 : 1));
+    usleep(step_us * (is_heavy || !access(mark, F_OK) ? 3 : 1));
 }
 
 static int model(void *context) {
@@ -62,6 +65,11 @@ static int model(void *context) {
     MPIX_Checkpoint_protect("own", &own, 1, MPI_UINT64_T);
     MPIX_Checkpoint_protect("field", field, cells, MPI_UINT64_T);
     printf("rank %d is on %s from step %ld as %d under %d\n", rank, node, step, getpid(), getppid()), fflush(stdout);
+    long steps_here = 0;
+    struct timespec now;
+    char *blocks = *option("forecast=") ? calloc(2 * size, BLOCK_BYTES) : NULL;
+    if (blocks)
+        interval = 250, step_us = 20000;
     if (!strcmp(node, option("hostile=")))
         MPI_Abort(WORLD, 7);
     for (int stop = 0, commits = 0; !stop;) {
@@ -71,9 +79,14 @@ static int model(void *context) {
                      MPI_STATUS_IGNORE);
         MPI_Allreduce(&own, &sum, 1, MPI_UINT64_T, MPI_SUM, WORLD);
         own = stir(own, left, sum) + !strcmp(node, option("strange="));
+        own += *option("forgets=") ? step - steps_here++ : 0;
         step++;
         field[step * 7919 % cells] += step;
-        if (step % INTERVAL == 0) {
+        if (blocks)
+            MPI_Alltoall(blocks, BLOCK_BYTES, MPI_BYTE, blocks + size * BLOCK_BYTES, BLOCK_BYTES, MPI_BYTE, WORLD);
+        if (blocks && rank == 0 && clock_gettime(CLOCK_MONOTONIC, &now) == 0)
+            printf("step %ld at %.4f\n", step, now.tv_sec + 1e-9 * now.tv_nsec), fflush(stdout);
+        if (step % interval == 0) {
             MPIX_Checkpoint_commit();
             if (++commits == 2 && rank == 0)
                 printf("under way at step %ld\n", step), fflush(stdout);

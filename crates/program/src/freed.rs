@@ -1,6 +1,11 @@
 //! Whether the program has freed some memory, as far as the allocator lets on.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use shoal_os::Region;
+
+use crate::interception::{Arguments, Import, imports, intercept, release};
 
 /// glibc gives a longer block back to the kernel, so a use of that crashes.
 const LONGEST_BYTES: usize = 32 << 20;
@@ -32,5 +37,67 @@ pub fn is_surely_freed(region: &Region) -> bool {
             blocks.iter().any(|block| !block.is_null() && block.addr().abs_diff(region.address()) < bytes);
         blocks.iter().rev().for_each(|&block| libc::free(block));
         is_freed
+    }
+}
+
+/// The addresses that are [watched](Watch), by their hashes. It takes no lock, since a thread can be held inside `free`.
+static WATCHED: [AtomicUsize; 1 << 12] = [const { AtomicUsize::new(0) }; _];
+
+/// Set in such an address once its block has been freed. No block begins at an odd one.
+const FREED: usize = 1;
+
+/// An address has one of so many places.
+const PROBES: usize = 32;
+
+static FREES: &[&Import] = imports! {
+    c"free" => note_free,
+    c"realloc" => note_free,
+};
+
+fn places_of(address: usize) -> impl Iterator<Item = &'static AtomicUsize> {
+    let hash = address.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (usize::BITS - WATCHED.len().ilog2());
+    (hash..hash + PROBES).map(|place| &WATCHED[place % WATCHED.len()])
+}
+
+/// The place that has `address`, or else the empty one that would.
+fn place_of(address: usize) -> Option<&'static AtomicUsize> {
+    places_of(address).find(|place| [0, address].contains(&(place.load(Relaxed) & !FREED)))
+}
+
+fn note_free(&mut [block, ..]: &mut Arguments) -> Option<isize> {
+    if block != 0 {
+        let _ = place_of(block)?.compare_exchange(block, block | FREED, Relaxed, Relaxed);
+    }
+    None
+}
+
+/// Sees blocks being freed even if they get a new owner at once. It slows each `free` of the program's, so it is for short spells.
+/// A process has one at a time.
+pub struct Watch(());
+
+impl Watch {
+    /// It watches no block yet.
+    pub fn begin() -> Self {
+        intercept(FREES, "");
+        Self(())
+    }
+
+    /// For a block that is in use at this moment.
+    pub fn add(&self, address: usize) {
+        if let Some(place) = place_of(address).filter(|_| address & FREED == 0) {
+            place.store(address, Relaxed);
+        }
+    }
+
+    /// Since it was last added.
+    pub fn has_seen_freed(&self, address: usize) -> bool {
+        place_of(address).is_some_and(|place| place.load(Relaxed) & FREED != 0)
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        release(FREES);
+        WATCHED.iter().for_each(|place| place.store(0, Relaxed));
     }
 }

@@ -199,6 +199,15 @@ fn an_array_that_move_alloc_has_left_is_refused_though_its_memory_is_in_use() {
 }
 
 #[test]
+fn an_array_whose_memory_has_a_new_owner_is_taken_for_no_timer_and_no_constant() {
+    let model = Model(Program::test("abandoned"), String::new());
+    for habit in ["varies", "rests"] {
+        assert_failed(&model.run("", habit), "the protected array `level` of rank 0 has been freed");
+    }
+    assert_eq!(model.run("", "keeps").value("result"), "2000");
+}
+
+#[test]
 fn a_refusal_leaves_the_checkpoint_from_which_the_mended_model_goes_on() {
     let site = Site::new();
     assert_failed(&c().run_in(&site, "", "CRASHES=17", "forgets_position"), REFUSAL);

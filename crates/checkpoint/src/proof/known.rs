@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use shoal_os::Region;
+use shoal_program::freed::Watch;
 
 use super::counters::{Find, Head, Heads};
 use super::digest::{Contents, Digest};
@@ -20,6 +21,9 @@ pub struct Known {
     /// Those that have left their memory between two commits, unseen. To swap with another protected array is not to leave it.
     pub moved: BTreeSet<String>,
     scratch: Vec<u8>,
+    /// During a check, the addresses of those that are taken to stay where they were last named.
+    fixed: BTreeMap<String, usize>,
+    frees: Option<Watch>,
 }
 
 /// They serve only to tell whether an array has the same bytes.
@@ -47,6 +51,25 @@ impl Known {
     pub fn note_naming(&mut self, name: &str) {
         self.contents.entry(name.into()).or_insert(Contents::Bytes);
         self.named_again.insert(name.into());
+    }
+
+    /// For an array that is taken to stay at `address` until it is named again, or else that is followed.
+    pub fn watch_place(&mut self, name: &str, address: Option<usize>) {
+        self.fixed.remove(name);
+        if let Some(address) = address {
+            self.frees.get_or_insert_with(Watch::begin).add(address);
+            self.fixed.insert(name.into(), address);
+        }
+    }
+
+    /// Ends that watch, and returns the arrays whose memory has been freed meanwhile.
+    pub fn take_freed(&mut self) -> BTreeSet<String> {
+        let Some(frees) = self.frees.take() else { return BTreeSet::new() };
+        std::mem::take(&mut self.fixed)
+            .into_iter()
+            .filter(|it| frees.has_seen_freed(it.1))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// For a commit, at which all arrays are where they are said to be.

@@ -116,6 +116,13 @@ impl<'job> Checkpoints<'job> {
         self.prove(|proof| proof.before_call(call, find, is_quiet))
     }
 
+    /// For a binding that has named an array, and takes it to stay at `address`. Without one, it asks where the array is.
+    pub fn note_place(&mut self, name: &str, address: Option<usize>) {
+        if let Some(proof) = self.proof.as_mut().filter(|it| matches!(it.stage, Stage::Checking(_))) {
+            proof.arrays.watch_place(name, address);
+        }
+    }
+
     /// For a binding, before [`commit_regions`](Self::commit_regions), unless another rank may still be writing to those.
     pub fn before_commit(&mut self, regions: &BTreeMap<String, Region>) {
         if let Some(proof) = self.proof.as_mut().filter(|_| !link::is_doomed()) {
@@ -373,7 +380,7 @@ impl<'job> Proof<'job> {
 
     /// A node may compute other bits than the one whose ranks it has taken. Only if they differ on that too is the model at fault.
     fn go_back(&mut self) -> Result {
-        self.lessons.trial = None;
+        (self.lessons.trial, self.lessons.gone_back_from) = (None, self.number);
         self.lessons.store().map_err(shelf_error)?;
         moves::plan(Plan::Back);
         self.comm.barrier()?;
@@ -389,8 +396,11 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
+        let freed = self.arrays.take_freed();
+        // At its end a model may free what it likes.
         if let Some(arrays) = &arrays {
             check.teach_at_commit(&mut self.lessons, arrays.clone());
+            verdict::refuse_abandoned(&self.comm, freed, &check, arrays, &self.lessons)?;
         }
         let (names, is_race) = (self.arrays.names(), watch::is_race(&self.lessons));
         let (mut verdict, warning) = verdict::reach(&self.comm, &check, &mut self.lessons, &names, is_race)?;

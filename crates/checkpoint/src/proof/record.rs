@@ -111,6 +111,8 @@ pub struct Lessons {
     pub has_warned: bool,
     pub rehearsals: u32,
     pub trial: Option<Trial>,
+    /// The checkpoint at which a move was last undone for its other values, or 0.
+    pub gone_back_from: u64,
 }
 
 const LESSONS: &str = "proof-lessons";

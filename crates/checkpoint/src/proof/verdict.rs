@@ -1,13 +1,14 @@
 //! Putting the ranks' findings together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal::{Communicator, InPlace, Operation, link};
 
 use super::check::Check;
+use super::digest::Digest;
 use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE};
 use super::record::{Lessons, Rehearsal};
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::image::checksum;
 use crate::{first_rank, share};
 
@@ -86,6 +87,29 @@ pub fn untried(
     Ok(changed)
 }
 
+/// Fails if an array that has been `freed` looks like another's memory: it stands still, or differs as a timer or a count would.
+/// Otherwise the model may have got the same block back, and the comparison decides. All ranks call it.
+pub fn refuse_abandoned(
+    comm: &Communicator,
+    freed: BTreeSet<String>,
+    check: &Check,
+    arrays: &BTreeMap<String, Digest>,
+    lessons: &Lessons,
+) -> Result {
+    let (changed, excused) = (check.changed(arrays), check.finding(&lessons.varying, false).excused);
+    let is_odd =
+        |name: &String| !changed.contains(name) || lessons.varying.contains(name) || excused.contains(name);
+    let abandoned = freed.into_iter().find(is_odd);
+    match first_of(comm, abandoned.map(|name| (comm.rank(), name)))? {
+        None => Ok(()),
+        Some((rank, name)) => fail!(
+            Checkpoint,
+            "the protected array `{name}` of rank {rank} has been freed, so its checkpoints hold other memory; \
+             protect it again before each commit, or in Fortran protect it with no count and no datatype"
+        ),
+    }
+}
+
 /// For a check that has found nothing. A spare has no record, and its rank may be the only one to forget something.
 /// So one check in a job's life must be without such a rank. All ranks call it.
 pub fn has_tried_all_ranks(comm: &Communicator, check: &Check, lessons: &mut Lessons) -> Result<bool> {
@@ -121,7 +145,9 @@ pub fn reach(
     }
     let has_suspects = !finding.suspects.is_empty();
     let is_sure = has_suspects && missing_passes(lessons, is_race) == 0;
-    if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
+    if let Some(text) =
+        first_of(comm, is_sure.then(|| refusal(comm, check, lessons, &finding.suspects, names)))?
+    {
         return Ok((Verdict::Refused(text), None));
     }
     let mut any =
@@ -151,13 +177,22 @@ fn warning(comm: &Communicator, excused: &[String], is_erratic: bool) -> String 
     )
 }
 
-fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
+fn refusal(
+    comm: &Communicator,
+    check: &Check,
+    lessons: &Lessons,
+    suspects: &[String],
+    names: &BTreeSet<String>,
+) -> String {
     let preface = &check.record.preface;
     let damage = match preface.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
             format!(
                 " All that it has computed since it went on from checkpoint {recovery} may be wrong, so no later checkpoint counts."
             )
+        }
+        _ if lessons.gone_back_from == preface.origin.number => {
+            " It was started again only to move ranks, which SHOAL_REPLACE_SLOW_NODES=off keeps Shoal from doing by itself.".into()
         }
         _ => String::new(),
     };
