@@ -24,7 +24,11 @@ pub struct Options {
 }
 
 pub fn drain(Options { node, pid }: &Options) -> Result<u8> {
-    let jobs = super::started_jobs(*pid)?;
+    let mut jobs = super::started_jobs(*pid)?;
+    // A model that is killed during the search leads to no keeper.
+    if jobs.iter().any(|job| job.keepers.is_none() && !job.is_of_keepers()) {
+        jobs = super::started_jobs(*pid)?;
+    }
     // A node that was cut off may still have the models of an earlier pass.
     let key = |job: &Job| *job.keepers.as_deref().unwrap_or(job).overview.key.expose();
     let Some(job) = jobs.first().filter(|first| jobs.iter().all(|job| key(job) == key(first))) else {
