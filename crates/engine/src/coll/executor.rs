@@ -290,6 +290,7 @@ impl<M: Clone> RunningPlan<M> {
                 rounds,
                 locals,
                 is_output_uncached,
+                is_only_strand: is_used.is_power_of_two(),
                 counter: Space::Shared.at(counter_offset(locals, number, local)),
                 round: 0,
                 written: None,
@@ -354,8 +355,9 @@ impl<M: Clone> RunningPlan<M> {
     /// Like [`rewind`](Self::rewind), for a plan that the short path can run.
     #[inline(always)]
     pub fn rewind_short(&mut self) {
-        let strand_state = &mut self.strand_states[0];
-        (strand_state.round, strand_state.next, self.unfinished) = (0, 0, 1);
+        if let Some(strand_state) = self.strand_states.first_mut() {
+            (strand_state.round, strand_state.next, self.unfinished) = (0, 0, 1);
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -468,6 +470,7 @@ pub(super) struct StrandState<M> {
     rounds: usize,
     locals: usize,
     is_output_uncached: bool,
+    is_only_strand: bool,
     counter: BufferOffset,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
@@ -711,7 +714,8 @@ impl<M: Clone> StrandState<M> {
                 0
             }
             Step::Await { ref locals, strand, mark } => {
-                if !is_bulk {
+                // In a large call, the time is better spent on another strand.
+                if !is_bulk || self.is_only_strand {
                     self.ready +=
                         self.count_arrived(context, locals.start + self.ready..locals.end, strand, mark)?;
                 }

@@ -13,15 +13,19 @@
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
 //! through a ring for each sender meanwhile, or are read [directly](single_copy).
 //!
-//! A run of few or large blocks is left empty, and they take the direct [route] instead.
+//! A run of few or large blocks is left empty, and they take the direct [route] instead. Short blocks on a single node
+//! are [packed] with no adding up.
 
 mod balance;
 mod count_exchange;
 mod count_table;
 mod heads;
+mod listing;
 mod local;
+mod packed;
 mod route;
 mod single_copy;
+mod slabs;
 mod stream;
 
 use std::ops::Range;
@@ -31,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub use self::balance::unpaired_run;
 pub use self::count_exchange::{CountExchange, Discord};
 use self::count_table::{CountTable, Run};
+pub use self::packed::Summary;
 use crate::builder::PlanBuilder;
 use crate::hierarchical::Hierarchical;
 use crate::limits::{DIRECT_PEERS, HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
@@ -84,7 +89,7 @@ impl Flow {
 
     /// The size of all that a rank with these counts sends.
     pub fn sent_bytes(self, counts: &Counts) -> usize {
-        counts.offsets()[self.sent_blocks(counts.blocks())]
+        counts.start(self.sent_blocks(counts.blocks()))
     }
 }
 
