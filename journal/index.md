@@ -63,6 +63,7 @@
 - [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
+- [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures

@@ -21,9 +21,10 @@ use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
-    FLURRY_LEAVES, FLURRY_TIME, LAST_LOOK_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL,
-    TAKEOVER_TIME, WINDOW_TAKEOVER_TIME,
+    FLURRY_LEAVES, FLURRY_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL, TAKEOVER_TIME,
+    WINDOW_TAKEOVER_TIME,
 };
+use super::turn::Turn;
 
 /// Zero would disarm the timer.
 const AT_ONCE: Duration = Duration::from_nanos(1);
@@ -38,8 +39,9 @@ pub struct Alarm {
     /// Whether it has yet to take that work back, and when it last did.
     has_work_out: bool,
     taken_back_at: Instant,
-    /// How long the caller may stay away before the service thread takes over.
+    /// How long the caller may stay away before the service thread takes over, beyond a turn.
     patience: Duration,
+    pub turn: Turn,
     /// Where the caller was when it last left work behind.
     pub callers_core: Option<usize>,
 }
@@ -57,6 +59,7 @@ impl Alarm {
             has_work_out: false,
             taken_back_at: Instant::now(),
             patience: TAKEOVER_TIME,
+            turn: Turn::default(),
             callers_core: None,
         })
     }
@@ -68,6 +71,11 @@ impl Alarm {
 
     pub fn ring(&mut self) {
         self.set(Instant::now(), AT_ONCE);
+    }
+
+    /// The caller is about to let go of the lock, and sleep.
+    pub fn ring_for_sleeper(&mut self) {
+        self.set(Instant::now(), AT_ONCE + self.turn.parking_time());
     }
 
     /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
@@ -112,7 +120,7 @@ impl Alarm {
             self.go_stale();
         }
         if is_alone && self.is_takeover_pending(now) && period + period / 2 >= self.time_left(now) {
-            self.set(now, LAST_LOOK_TIME);
+            self.set(now, self.turn.last_look_time());
         }
     }
 
@@ -135,31 +143,32 @@ impl Alarm {
     /// Has the service thread take over soon, unless a caller does.
     #[inline]
     pub fn arm_takeover(&mut self, now: Instant) {
-        if !(self.patience / 2..=self.patience).contains(&self.time_left(now)) {
-            self.set(now, self.housekeeping_timer.next_beat(now) - now + (self.patience - ROUND_INTERVAL));
+        let patience = self.turn.after(self.patience);
+        if !(patience / 2..=patience).contains(&self.time_left(now)) {
+            self.set(now, self.housekeeping_timer.next_beat(now) - now + (patience - ROUND_INTERVAL));
         }
     }
 
-    /// The caller is at work. If the alarm is about to ring, or has rung, it will ring after `delay` instead.
-    pub fn put_off(&mut self, now: Instant, delay: Duration) {
+    /// The caller is at work. If the alarm is about to ring, or has rung, it will ring for a last look instead.
+    pub fn put_off(&mut self, now: Instant) {
         if now < self.handed_over_at + FLURRY_TIME {
             // It is likely to hand over again at once, which would undo a long delay.
             self.arm_takeover(now);
-        } else if self.time_left(now) <= TAKEOVER_TIME.max(self.patience / 2) {
-            self.set(now, delay);
+        } else if self.time_left(now) <= self.turn.after(TAKEOVER_TIME.max(self.patience / 2)) {
+            self.set(now, self.turn.last_look_time());
         }
     }
 
     /// Like [`put_off`](Self::put_off), however far off the alarm is.
-    pub fn renew(&mut self, now: Instant, delay: Duration) {
+    pub fn renew(&mut self, now: Instant) {
         if now >= self.handed_over_at + LONGEST_TAKEOVER_TIME {
-            self.set(now, delay);
+            self.set(now, self.turn.last_look_time());
         }
     }
 
     /// Whether it is about to ring, or has rung.
     pub fn is_near(&self, now: Instant) -> bool {
-        self.time_left(now) <= self.patience
+        self.time_left(now) <= self.turn.after(self.patience)
     }
 
     /// Whether the caller left so lately that it may well be back.
@@ -208,7 +217,12 @@ mod tests {
     /// Plays 100 steps by a clock of its own. Each posts eight requests, finishes them after `overlap`, and then computes.
     /// Returns in how many of the last 50 the alarm was due.
     fn steps_with_a_ring(overlap: Duration, computing: Duration) -> usize {
+        steps_with_a_ring_among(1, overlap, computing)
+    }
+
+    fn steps_with_a_ring_among(crowding: usize, overlap: Duration, computing: Duration) -> usize {
         let (mut alarm, mut now) = (Alarm::new().unwrap(), Instant::now());
+        alarm.turn = Turn::among(crowding);
         let step = |_| {
             for _ in 0..8 {
                 now += Duration::from_micros(5);
@@ -233,6 +247,13 @@ mod tests {
             let computing = Duration::from_micros(computing_us);
             assert_eq!(steps_with_a_ring(Duration::from_micros(100), computing), 0, "{computing:?}");
         }
+    }
+
+    #[test]
+    fn queueing_for_a_crowded_core_wakes_nobody_and_long_computing_still_does() {
+        let ms = Duration::from_millis;
+        assert_eq!(steps_with_a_ring_among(32, ms(12), ms(12)), 0);
+        assert_eq!(steps_with_a_ring_among(32, ms(50), ms(12)), 50);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use super::limits::{
     LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, ROOMY_HOP, SAMPLE_YIELDS,
     SHARED_CORE_ONE_IN, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
+use super::turn::Turn;
 
 /// What start-up knows of a process's place.
 #[derive(Clone, Copy)]
@@ -60,6 +61,7 @@ pub struct Backoff {
     is_unwakeable: bool,
     has_cheap_polls: bool,
     may_own_core: bool,
+    turn: Turn,
     pub is_idle_spare: bool,
     home: Option<Home>,
     is_crowded: bool,
@@ -74,6 +76,7 @@ impl Backoff {
         self.has_cheap_polls = !surroundings.polls_in_kernel;
         self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
+        self.turn = Turn::among(surroundings.crowding);
     }
 
     /// Says that no core need be shared.
@@ -96,13 +99,14 @@ impl Backoff {
 
     /// One of a series of shorter sleeps has ended.
     pub fn tire(&mut self) {
-        self.is_exhausted |= self.first_yield.is_some_and(|start| start.elapsed() >= YIELD_TIME);
+        self.is_exhausted |=
+            self.first_yield.is_some_and(|start| start.elapsed() >= self.turn.after(YIELD_TIME));
     }
 
     /// A nap has ended. After many in a row it is time to sleep.
     pub fn count_nap(&mut self) {
-        self.is_exhausted |=
-            self.first_yield.get_or_insert_with(Instant::now).elapsed() >= LONGEST_YIELD_TIME;
+        self.is_exhausted |= self.first_yield.get_or_insert_with(Instant::now).elapsed()
+            >= self.turn.after(LONGEST_YIELD_TIME);
     }
 
     /// Whether it is time for a short sleep, even with no poller.
@@ -168,7 +172,7 @@ impl Backoff {
         let stays_awake =
             may_sleep && self.owns_core() && (self.is_unwakeable || waited < OWN_CORE_YIELD_TIME);
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME && !stays_awake;
-        if waited >= LONGEST_YIELD_TIME && !stays_awake {
+        if waited >= self.turn.after(LONGEST_YIELD_TIME) && !stays_awake {
             self.is_exhausted = true;
             // A caller that polls goes on yielding instead, until a whole sample shows that the core is its
             // own.
@@ -184,7 +188,7 @@ impl Backoff {
                 self.lost += sample_time;
             }
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
-            self.is_exhausted = waited >= YIELD_TIME && !stays_awake;
+            self.is_exhausted = waited >= self.turn.after(YIELD_TIME) && !stays_awake;
             self.yields = 0;
             if let Some(home) = self.home.filter(|_| self.is_crowded) {
                 home.go();

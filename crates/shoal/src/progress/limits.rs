@@ -81,6 +81,11 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
+/// What each rank adds to a [turn](super::turn) of its core, and the fewest and the most ranks that count.
+pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
+pub const SHORTEST_TURN_RANKS: usize = 16;
+pub const LONGEST_TURN_RANKS: usize = 64;
+
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
 

@@ -25,6 +25,7 @@ mod standstill;
 mod state;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod warnings;
 
 use std::io;
@@ -49,6 +50,7 @@ use self::lock::Lock;
 pub(crate) use self::membership::coarse_now_ns;
 use self::state::State;
 pub use self::state::report;
+use self::turn::Turn;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
 use crate::diagnose::crash_report::Collector;
 use crate::diagnose::messages;
@@ -171,6 +173,7 @@ impl Runtime {
             cores: shoal_os::process::online_cores(),
             quota_cores: shoal_os::room::quota_cores(),
         });
+        state.alarm.turn = Turn::among(machine.crowding);
         if machine.crowding == 1 {
             // A setting may say so where the count of cores did not.
             self.lock.favour_this_thread();
@@ -361,7 +364,7 @@ impl Runtime {
         state.engine.fabric().stand_down();
         state.parked.push(news.clone());
         state.keep_timers_running();
-        state.alarm.ring();
+        state.alarm.ring_for_sleeper();
         drop(state);
         news.wait();
         let mut state = self.lock.enter();

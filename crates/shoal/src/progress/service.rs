@@ -15,12 +15,12 @@ use shoal_wire::Sources;
 
 use super::fabric::Descriptors;
 use super::limits::{
-    FIRST_SHORT_SLEEP, LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
-    SERVICE_STACK_BYTES,
+    LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES,
 };
 use super::lock::Lock;
 use super::policy::ProgressPolicy;
 use super::state::{State, announce_sleep};
+use super::turn::Turn;
 use super::{ending, report};
 
 /// What Rust's own runtime exits with after a panic.
@@ -31,7 +31,8 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         let mut state = lock.enter();
         (state.engine.fabric().descriptors()?, state.alarm.event_fd()?)
     };
-    let mut service = Service { lock, descriptors, alarm, policy: ProgressPolicy::default() };
+    let mut service =
+        Service { lock, descriptors, alarm, policy: ProgressPolicy::default(), turn: Turn::default() };
     let (ready, until_ready) = mpsc::channel::<()>();
     let serve = move || {
         shoal_os::process::request_time_slice(SERVICE_SLICE);
@@ -57,6 +58,8 @@ struct Service {
     descriptors: Descriptors,
     alarm: Checked,
     policy: ProgressPolicy,
+    /// As it was when this thread last had the lock.
+    turn: Turn,
 }
 
 /// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
@@ -79,12 +82,14 @@ impl Service {
     /// Attends to the engine, or has the lock's holder do so. `None` once the runtime has stopped.
     fn get_attention(&mut self) -> Option<Sleep> {
         let lock = self.lock.clone();
-        let mut short_sleep = FIRST_SHORT_SLEEP;
+        let first_sleep = self.turn.first_short_sleep();
+        let mut short_sleep = first_sleep;
         loop {
             if let Some(mut state) =
                 lock.try_enter().filter(|state| state.standstill.is_none() || state.is_stopped)
             {
                 lock.clear_summons();
+                self.turn = state.alarm.turn;
                 return (!state.is_stopped).then(|| self.stand_in(&mut state));
             }
             lock.summon();
@@ -93,8 +98,7 @@ impl Service {
             if !alarm_rang && !lock.is_summoned() {
                 return Some(Sleep::default());
             }
-            short_sleep =
-                if alarm_rang { FIRST_SHORT_SLEEP } else { LONGEST_SHORT_SLEEP.min(2 * short_sleep) };
+            short_sleep = if alarm_rang { first_sleep } else { LONGEST_SHORT_SLEEP.min(2 * short_sleep) };
         }
     }
 

@@ -16,8 +16,8 @@ use super::backoff::Backoff;
 use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, EARLY_TICK_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME,
-    TICK_INTERVAL, WINDOW_TAKEOVER_TIME,
+    CLOCK_PASSES, EARLY_TICK_TIME, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
+    WINDOW_TAKEOVER_TIME,
 };
 use super::lock::Lock;
 use super::short_wait::ShortCalls;
@@ -183,7 +183,7 @@ impl State {
         if is_idle
             && !lock.is_wanted()
             && !lock.is_summoned()
-            && !self.futex.short_sleep(lying_down, SHORT_SLEEP_TIME)
+            && !self.futex.short_sleep(lying_down, self.alarm.turn.after(SHORT_SLEEP_TIME))
         {
             self.engine.fabric().stand_guard(true);
             self.backoff.exhaust();
@@ -195,7 +195,7 @@ impl State {
     /// Until a neighbour or another node has something for this process. Other threads cannot end it, so it is short.
     fn sleep_on_sockets(&mut self) {
         if self.settle(Sources::Network) {
-            self.engine.fabric().await_work(LOOK_INTERVAL);
+            self.engine.fabric().await_work(self.alarm.turn.look_interval());
             self.backoff.tire();
             self.round_if_due();
         }
@@ -228,14 +228,14 @@ impl State {
         self.engine.fabric().tick_early(EARLY_TICK_TIME);
         let has_moved = self.engine.poll(Sources::All);
         self.run_timers(has_moved, now);
-        self.alarm.put_off(now, LAST_LOOK_TIME);
+        self.alarm.put_off(now);
     }
 
     /// A round after which the next may be a whole slow beat away.
     #[cold]
     pub(super) fn slow_round(&mut self) {
         self.round_if_due();
-        self.alarm.renew(Instant::now(), LAST_LOOK_TIME);
+        self.alarm.renew(Instant::now());
     }
 
     /// Follows a pass over all sources: runs the timers and answers `shoal status`.
@@ -306,7 +306,7 @@ impl State {
         // The caller may have started a timer, as a revocation does.
         if self.is_dozing {
             self.expect_tick(now);
-            self.alarm.put_off(now, LAST_LOOK_TIME);
+            self.alarm.put_off(now);
         }
     }
 

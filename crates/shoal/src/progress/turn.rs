@@ -1,0 +1,59 @@
+//! How the runtime's times stretch where dozens of ranks share each core.
+//!
+//! A rank that is ready to run there waits for a *turn* of all the others. A timer that is shorter than that rings at every
+//! step, finds the caller merely queueing for its core, and takes that core from a rank with work to do. So each is longer
+//! by a turn, or by a part of one. See journal/turns-of-a-crowded-core.md.
+
+use std::time::Duration;
+
+use super::limits::{
+    FIRST_SHORT_SLEEP, LAST_LOOK_TIME, LONGEST_TURN_RANKS, LOOK_INTERVAL, RANK_TURN_TIME, SHORTEST_TURN_RANKS,
+};
+
+/// The time in which all ranks of a core run once. It is zero where they are too few to matter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Turn(Duration);
+
+impl Turn {
+    /// For so many ranks to a core.
+    pub fn among(crowding: usize) -> Self {
+        let ranks = if crowding < SHORTEST_TURN_RANKS { 0 } else { crowding.min(LONGEST_TURN_RANKS) };
+        Self(RANK_TURN_TIME * ranks as u32)
+    }
+
+    /// `time`, for something that has to queue for the core too.
+    #[inline]
+    pub fn after(self, time: Duration) -> Duration {
+        time + self.0
+    }
+
+    /// A caller puts this alarm off only when it is near, and may have to queue for the core before that and after it.
+    pub fn last_look_time(self) -> Duration {
+        LAST_LOOK_TIME + 4 * self.0
+    }
+
+    /// Nothing may end these two sleeps early, so they stay well within a turn.
+    pub fn look_interval(self) -> Duration {
+        LOOK_INTERVAL + self.0 / 8
+    }
+
+    pub fn first_short_sleep(self) -> Duration {
+        FIRST_SHORT_SLEEP + self.0 / 8
+    }
+
+    /// How long a caller has to let go of the lock before the service thread, which it has called, takes its core.
+    pub fn parking_time(self) -> Duration {
+        self.0 / 512
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_ranks_to_a_core_stretch_nothing_and_thousands_little_of_the_ten_seconds() {
+        assert_eq!(Turn::among(15).last_look_time(), LAST_LOOK_TIME);
+        assert!(Turn::among(usize::MAX).last_look_time() < Duration::from_millis(300));
+    }
+}
