@@ -87,3 +87,18 @@ from a peer. A row that held also passed its program's checks; for a run with on
 - The other forecast medians lie within the start's range, or just outside it on the good side (4x8 leg, 1.05 from 1.04).
 - The three misses in `kept` come from one run in the busy round, and the start did not run them. They show no
   regression yet, and rule none out.
+
+## They were the host's
+
+A later series timed the two commits in turn, five times each, on a quiet machine, and kept the times. These are medians with their ranges, all emulated.
+
+| | 8c0cde75 | 63481701 | The better of Intel MPI and Open MPI |
+|---|---|---|---|
+| The step alone, 6x4 with priorities, us | 587 (580 to 660) | 585 (563 to 617) | 577 (557 to 630) |
+| 8x3 with priorities and half the data: step in overlap / alone | 1.93 (1.83 to 2.31) | 1.88 (1.82 to 2.16) | |
+| 4x8 direct: allreduce, us | 16.1 (14.7 to 17.7) | 16.0 (15.0 to 19.8) | 49.7 (45.7 to 54.0) |
+| 4x8 direct: transpose, ms | 63 (59 to 71) | 65 (61 to 67) | 84 (79 to 86) |
+| 1x16: halos of 256 KiB, us | 552 (519 to 611) | 524 (518 to 568) | |
+| 1x16: halos of 1 MiB, us | 4,323 (3,902 to 5,332) | 4,154 (3,996 to 5,119) | |
+
+So none of these is a regression. One-way streams of long messages on a node of 64 were not timed again: [the pool](buffer-pool.md#one-way-streams) gave those up knowingly.

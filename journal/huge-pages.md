@@ -84,4 +84,33 @@ The best peer is the quickest of Intel MPI, Open MPI and MPICH on UCX in each ro
 | 4x8 columns | 29.5, 30.0, 28.8 | 29.1, 27.9, 30.4 | 38.7, 39.6, 39.1 | 1.32 | 1.45 |
 | 4x8, a leg | 258, 255, 261 | 255, 298, 254 | 281, 279, 273 | 1.08 | 1.2 |
 
-What stands in the way is the pinning of small pages, and the 100 ms that it takes here to be rid of them. Next to try: huge pages from `MPI_Alloc_mem`, which would cost nothing.
+What stands in the way is the pinning of small pages, and the 100 ms that it takes here to be rid of them.
+
+## Huge pages from the start
+
+`MPI_Alloc_mem` now aligns a block of 4 MiB or more and asks for huge pages before its first touch, so nothing has to move. It costs memory where a program touches such a block only here and there.
+The testbed's programs use `malloc`, and were left so. This is `pencils` on 4x4 with that advice given by hand, emulated on 16 cores of a busy machine, in ms, three runs in turn.
+
+| | Small pages | Huge pages | Intel MPI with huge pages |
+|---|---|---|---|
+| Rows | 11.7, 12.2, 12.8 | 7.1, 8.7, 9.1 | 8.6, 9.2, 10.4 |
+| Columns | 26.5, 22.0, 21.7 | 16.2, 17.3, 16.9 | 24.1, 25.5, 28.9 |
+
+So small pages cost a quarter of either call, which is more than any of the three missed aims lacks. A peer's rows gain too.
+
+## The other passes are at the memory's limit
+
+Sixteen bare threads each took 24 MiB, in ms: the mean of the threads, and the slowest.
+
+| Copying cold memory | | Reading it | |
+|---|---|---|---|
+| Streamed by 16 bytes, as Shoal does | 6.0, 8.4 | Plain | 4.2, 6.0 |
+| With prefetches 2 or 8 KiB ahead | 5.8, 7.8; 5.6, 7.4 | With prefetches, as the checksum does | 4.3, 5.8 |
+| By 64 bytes, four pages in turn | 5.7, 7.9 | Four pages in turn | 3.7, 5.6 |
+| `rep movsb` | 8.5, 11.5 | | |
+
+The best of these would save 2% of a call, so none was built. A profile of a column's 24 ms has 4.3 in the kernel's copy, 3.1 in the stores, 3.0 in both checksums and 3.6 in pinning pages and in the socket's buffers.
+The slowest core is busy throughout, and the others wait for it for about a quarter of the call. The bare threads differ as much.
+
+**The direct leg** is its steps and its transpose, one after the other, since no core is ever free. On 4x4, 400 steps alone took 161 ms and the leg 219, where Open MPI's took 188 and 233.
+A speed of 1.2 would leave 33 ms for the transpose. Its passes alone take that, before TCP's own work: 10 for the guard, and 23 reckoned from the profile above. The peers have no guard and no checksums.

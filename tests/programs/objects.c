@@ -211,6 +211,13 @@ static void infos(void) {
     MPI_Alloc_mem(100, early, &block);
     CHECK((uintptr_t)block % 65536 == 0, "%p", block);
     MPI_Free_mem(block);
+
+    /* A large block begins a huge page, and has all of its bytes though the last are not in one. */
+    enum { LARGE_BYTES = (5 << 20) + 3 };
+    MPI_Alloc_mem(LARGE_BYTES, early, &block);
+    CHECK((uintptr_t)block % (2 << 20) == 0, "%p", block);
+    memset(block, 1, LARGE_BYTES);
+    MPI_Free_mem(block);
 }
 
 static void names(void) {

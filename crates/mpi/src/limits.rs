@@ -28,6 +28,10 @@ pub const UNCHECKED_SPAN_BYTES: usize = 1 << 30;
 /// The least alignment of what `MPI_Alloc_mem` gives: a cache line.
 pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 
+/// From this size on it asks for huge pages, whose size on x86-64 is the second. Aligning a shorter block would waste too much.
+pub const HUGE_ALLOCATION_BYTES: usize = 4 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 /// How long a process that is ending waits for the engine, or for room in standard error. A signal handler that calls
 /// `MPI_Abort` would wait for ever for the call that it has interrupted.
 pub const ENDING_TIMEOUT: Duration = Duration::from_secs(3);
