@@ -32,20 +32,22 @@ One build with switches, one run each, in two sets. Runs of one setting differ b
 
 The longer pause alone was our first guess, and lost: in case 2 nobody drives the engine for the length of it. Sixteen times every time gained as much as the best, but would put a timer off by 640 ms of the ten seconds.
 
-**Chosen:** [a turn](../crates/shoal/src/progress/turn.rs) of 1 ms for each rank on the core, from 16 ranks and up to 64, is added to the times. With fewer ranks nothing changes.
+**Chosen:** [a turn](../crates/shoal/src/progress/turn.rs) of 1 ms for each rank on the core, from 16 ranks and up to 64, is added to the times. With fewer ranks, or hops under 300 us, nothing changes.
 
 | Three runs each, in turn | 20 steps before, s | Now | A leg before, s | Now |
 |---|---|---|---|---|
 | 64 ranks to a core | 1.35, 1.37, 1.35 | 0.97, 1.03, 1.06 | 2.60, 2.34, 2.41 | 1.59, 1.55, 1.61 |
 | 16 | 0.33, 0.53, 0.25 | 0.30, 0.23, 0.21 | 0.62, 0.43, 0.32 | 0.45, 0.31, 0.28 |
-| 32, under Hydra on a bridge: 4x64, 40 steps | 1.43, 1.37, 1.15 | 0.82, 0.93, 0.93 | 2.19, 2.01, 1.53 | 1.24, 1.44, 1.44 |
+| 32, under Hydra on a bridge: 4x64, 40 steps. **Left out** | 1.43, 1.37, 1.15 | 0.82, 0.93, 0.93 | 2.19, 2.01, 1.53 | 1.24, 1.44, 1.44 |
 
 "Now" also has the longer loss timeout for halos. The first table, which lacks that, shows the same gain.
 
 ## The cost, and what is left
 
-Pending work is taken over up to 64 ms later, and a timer that a call has left behind runs up to 256 ms later. On short hops a waiter yields for a turn longer before it sleeps:
-with one rank 400 ms late, each of the others used 2.7 ms a step under Hydra, for 2.0.
+Pending work is taken over up to 64 ms later, and a timer that a call has left behind runs up to 256 ms later.
+
+Short hops were left out, for all their gain. A waiter there yields for a turn longer before it sleeps: with one rank 400 ms late, each of the others used 2.7 ms a step, for 2.0.
+And some 25 tests judge stragglers and links among 1,024 ranks on one machine. They would have to be run many times with the new timing, and there was no quiet machine for that.
 
 **Waits of many turns gain little,** and those are the ones of the runs at full size. With one rank 400 ms late on the long hops, a step cost each of the others 1.5 ms, for 1.7.
 Such a rank wakes 20 times a second, for the ticks that watch stalls and channels and for its heartbeat. Those find failures, so they were left alone.

@@ -222,7 +222,7 @@ mod tests {
 
     fn steps_with_a_ring_among(crowding: usize, overlap: Duration, computing: Duration) -> usize {
         let (mut alarm, mut now) = (Alarm::new().unwrap(), Instant::now());
-        alarm.turn = Turn::among(crowding);
+        alarm.turn = Turn::among(crowding, Duration::from_millis(1));
         let step = |_| {
             for _ in 0..8 {
                 now += Duration::from_micros(5);

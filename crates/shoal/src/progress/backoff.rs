@@ -76,7 +76,7 @@ impl Backoff {
         self.has_cheap_polls = !surroundings.polls_in_kernel;
         self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
-        self.turn = Turn::among(surroundings.crowding);
+        self.turn = Turn::among(surroundings.crowding, surroundings.hop);
     }
 
     /// Says that no core need be shared.

@@ -164,16 +164,17 @@ impl Runtime {
         let locals = residents().count();
         let polls_in_kernel = state.engine.fabric().polls_in_kernel();
         let can_be_woken = state.engine.fabric().can_wake();
+        let hop = Duration::from_nanos(machine.hop_ns as u64);
         state.backoff.set_surroundings(Surroundings {
             can_be_woken,
             polls_in_kernel,
-            hop: Duration::from_nanos(machine.hop_ns as u64),
+            hop,
             crowding: machine.crowding,
             locals,
             cores: shoal_os::process::online_cores(),
             quota_cores: shoal_os::room::quota_cores(),
         });
-        state.alarm.turn = Turn::among(machine.crowding);
+        state.alarm.turn = Turn::among(machine.crowding, hop);
         if machine.crowding == 1 {
             // A setting may say so where the count of cores did not.
             self.lock.favour_this_thread();

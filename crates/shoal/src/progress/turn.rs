@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use super::limits::{
-    FIRST_SHORT_SLEEP, LAST_LOOK_TIME, LONGEST_TURN_RANKS, LOOK_INTERVAL, RANK_TURN_TIME, SHORTEST_TURN_RANKS,
+    FIRST_SHORT_SLEEP, LAST_LOOK_TIME, LONG_HOP, LONGEST_TURN_RANKS, LOOK_INTERVAL, RANK_TURN_TIME,
+    SHORTEST_TURN_RANKS,
 };
 
 /// The time in which all ranks of a core run once. It is zero where they are too few to matter.
@@ -15,9 +16,11 @@ use super::limits::{
 pub struct Turn(Duration);
 
 impl Turn {
-    /// For so many ranks to a core.
-    pub fn among(crowding: usize) -> Self {
-        let ranks = if crowding < SHORTEST_TURN_RANKS { 0 } else { crowding.min(LONGEST_TURN_RANKS) };
+    /// For so many ranks to a core, on nodes a `hop` apart. Where hops are short, a waiter would spend its longer wait on yields.
+    /// Steps gain a third there too, but the tests that judge 1,024 ranks on one machine have not been tried with that.
+    pub fn among(crowding: usize, hop: Duration) -> Self {
+        let counts = crowding >= SHORTEST_TURN_RANKS && hop >= LONG_HOP;
+        let ranks = if counts { crowding.min(LONGEST_TURN_RANKS) } else { 0 };
         Self(RANK_TURN_TIME * ranks as u32)
     }
 
@@ -53,7 +56,7 @@ mod tests {
 
     #[test]
     fn a_few_ranks_to_a_core_stretch_nothing_and_thousands_little_of_the_ten_seconds() {
-        assert_eq!(Turn::among(15).last_look_time(), LAST_LOOK_TIME);
-        assert!(Turn::among(usize::MAX).last_look_time() < Duration::from_millis(300));
+        assert_eq!(Turn::among(15, LONG_HOP).last_look_time(), LAST_LOOK_TIME);
+        assert!(Turn::among(usize::MAX, LONG_HOP).last_look_time() < Duration::from_millis(300));
     }
 }
