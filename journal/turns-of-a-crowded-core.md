@@ -45,6 +45,7 @@ The longer pause alone was our first guess, and lost: in case 2 nobody drives th
 ## The cost, and what is left
 
 Pending work is taken over up to 64 ms later, and a timer that a call has left behind runs up to 256 ms later.
+On the testbed's 4x32 with four cores, a paused rank and a host that was cut off gave their last errors after 7.28 and 7.29 s, for 7.18 and 7.21 (one run each). A killed rank, a mute host, a cut link and 5% loss gave no wrong answer.
 
 Short hops were left out, for all their gain. A waiter there yields for a turn longer before it sleeps: with one rank 400 ms late, each of the others used 2.7 ms a step, for 2.0.
 And some 25 tests judge stragglers and links among 1,024 ranks on one machine. They would have to be run many times with the new timing, and there was no quiet machine for that.
