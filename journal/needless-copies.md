@@ -23,3 +23,23 @@ So the connection sent each halo again. The copies were not booked on the link, 
 | 6x4 with priorities | 683, 702, 659 | 466, 481, 466 | 438, 473, 466 | 843, 880, 842 | 745, 856, 842 |
 
 **The cost.** The first loss on a connection in ten seconds is repaired after up to 3.2 ms, if its steps are that slow.
+
+## Where a leg's time goes now
+
+One run each, of the forecast with a mark after each phase, on 32 cores of a busy host. The other runs of that series were spoilt by the host, and so were all of those with priorities. Means in us along the critical path:
+
+| | Computing | Skew | Halo | Allreduce | Step | The starting call, ms | Leg, ms | Least leg |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6x4 without priorities: alone | 177 | 61 | 177 | 80 | 495 | | | |
+| Beside a transpose | 172 | 199 | 434 | 271 | 1,075 | 10 | 504 | 347 |
+| Uneven nodes: alone | 193 | 91 | 396 | 80 | 761 | | | |
+| Beside a transpose | 186 | 293 | 569 | 261 | 1,308 | 7 | 523 | |
+
+The transpose costs the computing nothing, and the guard's pass is 2% of a leg. Each of a step's hops waits 170 to 260 us in the switch's queue, which is two or three slabs, and the ranks then begin the next step further apart.
+[Batches](lockstep.md#that-step-tried) halve that wait, but leave the port idle for as long, so the leg gains at most 5%. On 4x8 direct, the guard's pass took 21 to 24 ms of a leg of 250 to 283.
+
+## Not traced: bare steps of many milliseconds
+
+In `tidal` on 4x8 direct, three runs of five had steps beside the transpose with a mean of 6 to 21 ms, against 0.17 and 0.27 in the others. One of the three was of the code before this mend.
+All three fell in spells when the cores together waited for the host's for 90 to 300 s in about 100. On a calm host, twelve runs on 4x3 and 4x4 direct had no mean over 0.37 ms.
+A hop given as 250 us and a rate a fifth too high gave 0.8 ms, so a bad reading at start-up does not explain it alone. We suspect that it feeds on itself: a wait of over 2 ms no longer counts as a step's, so pacing stops.
