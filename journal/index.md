@@ -73,6 +73,7 @@
 - [joining](joining.md): numbers are set aside for new nodes, and the job's vote gives them out.
 - [outages](outages.md): an agreement outlasts the call that had no quorum.
 - [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
+- [agreement-tree](agreement-tree.md): ushers carry the one protocol along a tree, and a decision refunds its packets.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.

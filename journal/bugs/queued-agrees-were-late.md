@@ -10,4 +10,4 @@
 
 **Tests.** `on_an_open_group_thousands_end_in_time` in crates/sim/tests/sim/failures/many_communicators.rs. In votes.rs, each gets its own flags, and an outage comes in each millisecond.
 
-**Still open.** The bound has only moved: `any_number_of_them_end_in_time` is expected to fail, with 70,000 on 16 nodes. Shrinks still run one at a time.
+**Still open.** The bound has only moved: `any_number_of_them_end_in_time` is expected to fail, with 70,000 on 16 nodes. Shrinks still run one at a time. It passes since [a decision refunds its packets](../agreement-tree.md).

@@ -83,14 +83,10 @@ impl Agent {
     /// How far back one must go to find heartbeats of half of these electors.
     fn age_of_half(&self, electors: &RangeSet) -> Duration {
         let State { detector, clock, .. } = &self.state;
-        let mut ages: Vec<_> = self
-            .job
-            .nodes_of(electors)
-            .map(|node| {
-                (detector.true_age(&self.job, node, *clock), electors.within(self.job.on(node)).len())
-            })
-            .collect();
-        ages.sort_unstable();
+        let age = |(node, votes)| (detector.true_age(&self.job, node, *clock), votes);
+        let mut ages: Vec<_> = self.job.shares(electors).map(age).collect();
+        // Every run of the agent comes here, and plain numbers sort several times as fast.
+        ages.sort_unstable_by_key(|(age, _)| age.as_nanos());
         let (needed, mut heard) = (electors.len().div_ceil(2), 0);
         let enough = ages.into_iter().find(|&(_, votes)| {
             heard += votes;

@@ -57,7 +57,7 @@ pub use self::limits::{
     ANSWER_DEADLINE, ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, LEASE_TERM, LONGEST_LEASE, OUTAGE_DEADLINE,
     SILENCE_FOUND,
 };
-use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
+use self::limits::{DIRECT_VOTERS, LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
 use self::stall_queries::StallQueries;
@@ -163,6 +163,8 @@ struct JobMap {
     spares: RangeSet,
     timeouts: bool,
     outage_deadline: Duration,
+    /// [`DIRECT_VOTERS`], unless a test wants ushers among fewer nodes.
+    direct_voters: usize,
 }
 
 /// What every protocol sees during a run of the agent.
@@ -597,6 +599,7 @@ impl JobMap {
             spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
             timeouts: config.timeouts,
             outage_deadline: config.outage_deadline,
+            direct_voters: DIRECT_VOTERS,
         }
     }
 
@@ -637,10 +640,16 @@ impl JobMap {
 
     /// The nodes that have any of these processes, in ascending order.
     fn nodes_of(&self, processes: &RangeSet) -> impl Iterator<Item = Node> {
-        let node_from = |start: SortedIndex| {
-            let process = processes.first_from(start).filter(|&process| process < self.size())?;
-            Some(self.starts.partition_point(|&start| start <= process) - 1)
-        };
-        std::iter::successors(node_from(0), move |&node| node_from(self.on(node).end))
+        let mut last = None;
+        self.shares(processes).map(|(node, _)| node).filter(move |&node| last.replace(node) != Some(node))
+    }
+
+    /// How many of each range of these processes are on each node, in ascending order.
+    fn shares(&self, processes: &RangeSet) -> impl Iterator<Item = (Node, usize)> {
+        processes.ranges().flat_map(move |Range { start, end }| {
+            let first = self.starts.partition_point(|&it| it <= start) - 1;
+            let nodes = (first..self.nodes()).take_while(move |&node| self.starts[node] < end);
+            nodes.map(move |node| (node, self.starts[node + 1].min(end) - self.starts[node].max(start)))
+        })
     }
 }

@@ -206,10 +206,15 @@ pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
 pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
+/// A proposer asks up to so many nodes itself, and more by ushers. Among 16, both take as long.
+pub const DIRECT_VOTERS: usize = table(16, 2);
+/// How long an usher waits for its last guest. The others' answers then still arrive before they are asked again.
+pub const USHER_WAIT: Duration = Duration::from_millis(20);
+const _: () = assert!(2 * USHER_WAIT.as_millis() <= RETRY.as_millis());
 /// A packet takes the messages of further agreements until it has so many bytes. That leaves room for the
 /// usual failure log.
 pub const BUNDLE_BYTES: usize = table(1000, 40);
-/// The most packets of agreements that may have left since the latest ping that has been answered. Beyond
+/// The most packets of agreements that may have left since the latest ping or vote that has been answered. Beyond
 /// that [`POLL_RATE`] holds, so a heartbeat is never behind many more in any queue of this node's.
 pub const WINDOW_PACKETS: usize = table(256, 16);
 /// With this many packets in flight, a message is repeated only once a later ping has been answered, or so

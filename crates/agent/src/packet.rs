@@ -173,6 +173,11 @@ impl Budget {
         is_allowed
     }
 
+    /// Gives back so many packets' worth.
+    pub fn refund(&mut self, packets: u32, rate: Rate) {
+        self.0 = self.0.saturating_sub(Duration::from_secs(1) / rate.per_second * packets);
+    }
+
     pub fn allows_at(&self, rate: Rate) -> Duration {
         self.0.saturating_sub(Duration::from_secs(1) / rate.per_second * (rate.burst - 1))
     }

@@ -2,7 +2,8 @@
 //!
 //! The acceptors are the nodes that have a member which has not failed, and both phases need all of them. The
 //! [proposer] is the first that is not silent, from a place that depends on the communicator. Its first phase
-//! doubles as a roll call: a node's promise comes with its members' [`Votes`].
+//! doubles as a roll call: a node's promise comes with its members' [`Votes`]. Among many nodes, [ushers] carry
+//! the first try of each phase.
 //!
 //! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [coordinator] for a vote, and waits
 //! until the [`FailureLog`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
@@ -11,6 +12,7 @@ mod coordinator;
 mod proposer;
 mod retry;
 mod spares;
+mod ushers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,8 +26,9 @@ use self::coordinator::{Coordinator, EvictionRequest, VOTE};
 use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
+use self::ushers::{Answers, Request, Usher};
 use super::limits::{
-    DECISION_LIFE, PROMISE_LIFE, QUORUM_TIMEOUT, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
+    DECISION_LIFE, PROMISE_LIFE, QUORUM_TIMEOUT, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK, USHER_WAIT,
 };
 use super::{Author, Context, JobMap};
 use crate::control::{
@@ -81,16 +84,42 @@ pub enum Message {
     Vote(Stage),
     /// Asks a node of spares only whether it answers. It does so as if none were wanted.
     Hail,
+    /// From the proposer to an [usher](ushers).
+    Call {
+        guests: RangeSet,
+        request: Request,
+    },
+    /// From the usher to each guest.
+    Relayed {
+        proposer: Node,
+        request: Request,
+    },
+    /// From a guest to its usher. A promise is not its last word while members have yet to enter.
+    Answer {
+        proposer: Node,
+        answer: Answers,
+        is_last_word: bool,
+    },
+    /// From the usher to the proposer.
+    Gathered(Answers),
 }
 
 impl Message {
     /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so
     /// they must bring the decision's failures with them. And who proposes follows from the failure log.
     fn needs_failure_log(&self) -> bool {
-        !matches!(
-            self,
-            Self::Prepare { .. } | Self::Learned | Self::Reserve { .. } | Self::Reserved { .. } | Self::Hail
-        )
+        match self {
+            Self::Prepare { .. }
+            | Self::Learned
+            | Self::Reserve { .. }
+            | Self::Reserved { .. }
+            | Self::Hail => false,
+            Self::Call { request, .. } | Self::Relayed { request, .. } => {
+                !matches!(request, Request::Prepare(..))
+            }
+            Self::Answer { answer: answers, .. } | Self::Gathered(answers) => answers.need_failure_log(),
+            _ => true,
+        }
     }
 }
 
@@ -142,6 +171,7 @@ pub struct Agreements {
     reservations: Reservations,
     coordinator: Coordinator,
     transmitter: Transmitter,
+    usher: Usher,
     /// The highest round in any agreement that has been forgotten here, and that some member may still be in.
     forgotten_round: u32,
 }
@@ -151,6 +181,8 @@ pub struct Agreements {
 struct Instance {
     promised: Ballot,
     accepted: Option<(Ballot, Decision)>,
+    /// When that was, until the decision shows that the packets up to then have left.
+    accepted_at: Option<Duration>,
     /// This node may have used the rounds up to this one, and forgotten it. Old answers must not count for a new ballot.
     spent_round: u32,
     /// The digest of the decision, once that is known to have been chosen.
@@ -160,6 +192,8 @@ struct Instance {
     used_at: Duration,
     /// From the latest `Prepare`: the members here that the proposer waits for.
     awaited: RangeSet,
+    /// The usher that brought it, if one did, and until when that waits for their votes.
+    usher: Option<(Node, Duration)>,
     /// Known from an entry or a reminder.
     participants: Option<Participants>,
     proposer: Option<Proposer>,
@@ -214,16 +248,70 @@ impl Agreements {
                 let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
                 Some(Message::Reserved { wanted, spares, asked_at: sent_at })
             }
-            Message::Reminder { .. }
-            | Message::Prepare { .. }
-            | Message::Accept(..)
-            | Message::Decided(_) => self.open(context, key).hear(context, from, key, message),
-            _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
+            Message::Call { guests, request } => {
+                self.usher.call(context, (key, from), &guests, request);
+                None
+            }
+            Message::Relayed { proposer, request } if proposer < context.job.nodes() => {
+                self.answer_usher(context, from, key, proposer, request)
+            }
+            Message::Answer { proposer, answer, is_last_word } if proposer < context.job.nodes() => {
+                if let Some(late) = self.usher.gather(context, (key, proposer), from, answer, is_last_word) {
+                    self.transmitter.send_once(context, proposer, key, Message::Gathered(late));
+                }
+                None
+            }
+            Message::Gathered(answers) => {
+                for (voter, answer) in answers.messages(context.job) {
+                    self.transmitter.note_talk(voter, key, context.clock);
+                    self.pass_to_instance(context, voter, key, answer);
+                }
+                None
+            }
+            _ => self.pass_to_instance(context, from, key, message),
         };
         // A node that wakes to a queue of reminders answers each sender only once.
         if let Some(answer) = answer.filter(|_| !(is_repeat && is_reminder)) {
             self.transmitter.send_once(context, from, key, answer);
         }
+    }
+
+    /// Returns the answer. Only a request opens an agreement.
+    fn pass_to_instance(
+        &mut self,
+        context: &mut Context,
+        from: Node,
+        key: AgreementKey,
+        message: Message,
+    ) -> Option<Message> {
+        let instance = match message {
+            Message::Reminder { .. }
+            | Message::Prepare { .. }
+            | Message::Accept(..)
+            | Message::Decided(_) => self.open(context, key),
+            _ => self.instances.get_mut(&key)?,
+        };
+        instance.hear(context, from, key, message)
+    }
+
+    /// Takes a request that `usher` has relayed as if it had come from the proposer.
+    fn answer_usher(
+        &mut self,
+        context: &mut Context,
+        usher: Node,
+        key: AgreementKey,
+        proposer: Node,
+        request: Request,
+    ) -> Option<Message> {
+        self.transmitter.note_talk(proposer, key, context.clock);
+        let instance = self.open(context, key);
+        let answer =
+            instance.hear(context, proposer, key, request.addressed_to(context.job, context.job.node))?;
+        let is_last_word = !matches!(answer, Message::Promise { .. }) || instance.awaited.is_empty();
+        if instance.promised.proposer == proposer {
+            instance.usher = Some((usher, context.clock + USHER_WAIT));
+        }
+        Some(Message::Answer { proposer, answer: Answers::of(context.job.node, answer), is_last_word })
     }
 
     pub fn advance(&mut self, context: &mut Context, newcomers: &[super::Newcomer]) {
@@ -255,6 +343,7 @@ impl Agreements {
                 break;
             }
         }
+        self.usher.advance(context, &mut self.transmitter);
         self.transmitter.forget_the_past(context);
         self.forget_the_past(context.clock);
     }
@@ -323,12 +412,12 @@ impl Instance {
             }
             (Message::Prepare { ballot, members }, None) => {
                 self.promised = self.promised.max(ballot);
-                self.awaited = members;
+                (self.awaited, self.usher) = (members, None);
                 Some(self.promise(context, key))
             }
             (Message::Accept(ballot, decision), None) if ballot >= self.promised => {
                 (self.promised, self.accepted) = (ballot, Some((ballot, decision)));
-                self.awaited = RangeSet::default();
+                (self.awaited, self.accepted_at) = (RangeSet::default(), Some(context.clock));
                 Some(Message::Accepted(ballot))
             }
             (Message::Accept(..), None) => Some(self.promise(context, key)),
@@ -357,9 +446,15 @@ impl Instance {
             let is_complete = !self.awaited.is_empty()
                 && Votes::of(context, key).missing_from(context, &self.awaited).is_empty();
             let proposer = self.promised.proposer;
-            if is_complete && proposer < context.job.nodes() && transmitter.admits(context, proposer, key) {
-                let promise = self.promise(context, key);
-                transmitter.send_once(context, proposer, key, promise);
+            let usher = self.usher.filter(|&(_, until)| context.clock < until);
+            let to = usher.map_or(proposer, |(usher, _)| usher);
+            if is_complete && proposer < context.job.nodes() && transmitter.admits(context, to, key) {
+                let mut promise = self.promise(context, key);
+                if usher.is_some() {
+                    let answer = Answers::of(context.job.node, promise);
+                    promise = Message::Answer { proposer, answer, is_last_word: true };
+                }
+                transmitter.send_once(context, to, key, promise);
                 // Nothing acknowledges that, so the reminders begin afresh.
                 self.reminder = None;
             }
@@ -370,6 +465,9 @@ impl Instance {
             && !proposer.advance(context, transmitter, key, &mut self.decided)
         {
             (self.proposer, self.participants) = (None, None);
+        }
+        if let Some(accepted_at) = self.accepted_at.take_if(|_| self.decided.is_some()) {
+            transmitter.note_arrival(accepted_at);
         }
         let since = self.without_quorum_since.unwrap_or(context.clock);
         self.without_quorum_since = (!entrants.is_empty() && self.lacks_quorum(context)).then_some(since);

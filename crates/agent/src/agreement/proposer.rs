@@ -11,6 +11,7 @@ use shoal_wire::limits::SILENCE;
 use super::coordinator::EvictionRequest;
 use super::retry::{Retry, Transmitter};
 use super::spares::Recruiter;
+use super::ushers::Request;
 use super::{Message, Votes};
 use crate::Context;
 use crate::control::{AgreementKey, Ballot, Decision, Participants, Purpose, digest};
@@ -42,6 +43,16 @@ enum Phase {
     Prepare,
     Accept(Decision),
     Announce(u32),
+}
+
+impl Phase {
+    fn request(&self, ballot: Ballot, members: &RangeSet) -> Request {
+        match self {
+            Self::Prepare => Request::Prepare(ballot, members.clone()),
+            Self::Accept(decision) => Request::Accept(ballot, decision.clone()),
+            Self::Announce(digest) => Request::Decided(*digest),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -261,17 +272,48 @@ impl Proposer {
         key: AgreementKey,
         mut awaited: Vec<usize>,
     ) {
+        let may_usher = |&index: &usize| {
+            let Voter { node, retry, .. } = &self.voters[index];
+            transmitter.may_usher(context, *node, retry)
+        };
+        let guests: Vec<_> = awaited.iter().copied().filter(may_usher).collect();
+        if guests.len() > context.job.direct_voters {
+            self.call_ushers(context, transmitter, key, &guests);
+            awaited.retain(|index| guests.binary_search(index).is_err());
+        }
         awaited.sort_by_key(|&index| self.voters[index].retry.precedence());
         // Polls are too few to crowd anything.
         let crowd = awaited.iter().filter(|&&index| !self.voters[index].retry.is_polling).count();
         for index in awaited {
-            let Voter { node, members, retry, .. } = &mut self.voters[index];
+            let (job, Voter { node, members, retry, .. }) = (context.job, &mut self.voters[index]);
             retry.set_crowd(crowd);
-            transmitter.send(context, *node, key, retry, || match &self.phase {
-                Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone() },
-                Phase::Accept(decision) => Message::Accept(self.ballot, decision.clone()),
-                Phase::Announce(digest) => Message::Decided(*digest),
-            });
+            let message = || self.phase.request(self.ballot, members).addressed_to(job, *node);
+            transmitter.send(context, *node, key, retry, message);
+        }
+    }
+
+    /// Parts these voters into groups, and calls the first of each as far as the budget allows.
+    fn call_ushers(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        voters: &[usize],
+    ) {
+        let size = (voters.len() - 1).isqrt() + 1;
+        for group in voters.chunks(size) {
+            let usher = self.voters[group[0]].node;
+            if !transmitter.admits(context, usher, key) {
+                return;
+            }
+            let guests: RangeSet = group.iter().map(|&index| self.voters[index].node).collect();
+            let members = self.participants.members.intersection(&context.job.on_all(&guests));
+            let request = self.phase.request(self.ballot, &members);
+            transmitter.send_once(context, usher, key, Message::Call { guests, request });
+            for &index in group {
+                self.voters[index].retry.note_usher(context.clock, 2 * size);
+            }
+            context.outbox.wake_at(self.voters[group[0]].retry.due);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! What one run of the agent has for one node shares packets, and the budgets count packets. A ping waits in
 //! the same queues as they do, so its answer shows that all before it have left those. That keeps the queues
-//! short on a link of any speed.
+//! short on a link of any speed. A decision shows the same of all up to the node's acceptance, and those packets
+//! are then given back to the budget. So agreements in a row go as fast as they are answered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub struct Retry {
     is_node_talking: bool,
     /// An answer has come, but not the one that is waited for.
     pub is_polling: bool,
+    /// The message has gone by an usher, which counts as no try.
+    is_ushered: bool,
 }
 
 impl Retry {
@@ -51,6 +54,7 @@ impl Retry {
             unanswered: None,
             is_node_talking: false,
             is_polling: false,
+            is_ushered: false,
         }
     }
 
@@ -83,6 +87,12 @@ impl Retry {
     /// Goes on to the next message, which is due after `waits` round trips. The deadline runs on.
     pub fn restart(&mut self, clock: Duration, waits: u32) {
         (self.due, self.is_polling) = (clock + self.first_wait * waits, false);
+        self.is_ushered = false;
+    }
+
+    /// The message has just gone by an usher, and shares its queues with those of so many nodes.
+    pub fn note_usher(&mut self, clock: Duration, nodes: usize) {
+        (self.is_ushered, self.sent_at, self.due) = (true, clock, clock + first_wait(nodes));
     }
 
     pub fn is_past_deadline(&self, context: &Context) -> bool {
@@ -120,7 +130,14 @@ impl Transmitter {
         self.heard.retain(|_, (_, at)| clock < *at + ANSWER_DEADLINE);
     }
 
-    /// Rerun of the agents whether the node's last packet was about the same agreement, and came in the same
+    /// A packet of the run at this time has been answered, so only later ones of that run can still be queued.
+    pub fn note_arrival(&mut self, left_at: Duration) {
+        let arrived = self.in_flight.partition_point(|&it| it <= left_at);
+        self.in_flight.drain(..arrived);
+        self.prompt_budget.refund(arrived as u32, PROMPT_RATE);
+    }
+
+    /// Returns whether the node's last packet was about the same agreement, and came in the same
     /// run of the agent.
     pub fn note_packet(
         &mut self,
@@ -133,7 +150,22 @@ impl Transmitter {
             Some(relay) => self.relays.insert(from, relay),
             None => self.relays.remove(&from),
         };
+        self.note_talk(from, key, clock)
+    }
+
+    /// Like [`Self::note_packet`], for a message that an usher has carried.
+    pub fn note_talk(&mut self, from: Node, key: AgreementKey, clock: Duration) -> bool {
         self.heard.insert(from, (key, clock)) == Some((key, clock))
+    }
+
+    /// Whether a message is due for its first try, and nothing is known to be wrong with the node or its link.
+    pub fn may_usher(&self, context: &Context, to: Node, retry: &Retry) -> bool {
+        let is_new = retry.unanswered.is_none() && !retry.is_polling && !retry.is_ushered;
+        is_new
+            && retry.due <= context.clock
+            && context.is_worth_asking(to)
+            && !self.relays.contains_key(&to)
+            && context.detector.known_relay(context.job, to).is_none()
     }
 
     /// Sends by the route that the node's last packet came on.
@@ -190,7 +222,7 @@ impl Transmitter {
             return context.outbox.wake_at(retry.due);
         }
         // The last try may still be in a queue, which a repeat would only make longer.
-        if tries > 0
+        if (tries > 0 || retry.is_ushered && !retry.is_polling)
             && retry.sent_at > context.detector.answered_ping_at
             && clock < retry.sent_at + LONGEST_HOLD
             && self.packets_in_flight(context) >= CROWDING_PACKETS

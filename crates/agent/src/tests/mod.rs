@@ -6,6 +6,7 @@ mod error_broadcasts;
 mod grid;
 mod leases;
 mod races;
+mod ushers;
 mod votes;
 
 #[path = ""]

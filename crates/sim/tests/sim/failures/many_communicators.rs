@@ -329,9 +329,8 @@ fn on_a_revoked_group_thousands_end_in_time() {
     assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
 }
 
-/// A known issue: they run 32 at a time, and the proposer's packets are rationed. Once it is mended, expect no panic.
+/// They run 32 at a time, each lot as soon as the last is decided.
 #[test]
-#[should_panic(expected = "the last agreement took")]
 fn any_number_of_them_end_in_time() {
     let time = time_of_a_queue_of_agreements(16, 70_000, true);
     assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");

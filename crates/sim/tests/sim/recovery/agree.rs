@@ -12,8 +12,18 @@ use shoal_sim::{Caller, Setup, Simulation};
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
-fn a_vote_with_no_fault_is_exact_and_costs_a_millisecond_a_node() {
-    for sizes in [&[12][..], &[3; 8], &[1; 256], &[16; 64]] {
+fn a_vote_with_no_fault_is_exact_and_takes_a_millisecond() {
+    votes_take_a_millisecond(&[&[12], &[3; 8], &[1; 256], &[16; 64]]);
+}
+
+#[test]
+#[ignore = "large"]
+fn so_it_does_among_1024_nodes() {
+    votes_take_a_millisecond(&[&[1; 1024], &[8; 1024]]);
+}
+
+fn votes_take_a_millisecond(layouts: &[&[usize]]) {
+    for sizes in layouts {
         let time = Cell::new(Duration::ZERO);
         let program = async |caller: Caller| {
             let (world, start) = (caller.world().await, caller.now());
@@ -26,7 +36,8 @@ fn a_vote_with_no_fault_is_exact_and_costs_a_millisecond_a_node() {
         };
         Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(60 * SECOND);
         let (nodes, time) = (sizes.len() as u32, time.get());
-        assert!(time < Duration::from_micros(1100) * nodes, "a vote among {nodes} nodes takes {time:?}");
+        println!("a vote among {nodes} nodes takes {time:?}");
+        assert!(time < Duration::from_micros(1100), "a vote among {nodes} nodes takes {time:?}");
     }
 }
 
