@@ -16,7 +16,17 @@ So **93% was pacing**, and the work about 0.1 ms a node.
    The proposer unpacks just the message that each node would have sent it, and the rest of Paxos is untouched. Whoever is missing after 40 ms and a little is asked directly. Only direct tries count towards an eviction.
 3. **A cheaper turn.** Each run of an agent sorts all nodes by the age of their heartbeats, for the leases. It searched the layout for each, which was about a sixth of the agent's time on 256 nodes (by `perf`).
 
-@TABLE@
+Medians of `agree` in a loop with a barrier between, in ms. Emulated nodes of one rank, 50 us apart, on 16 cores of a busy machine. The new code was a draft build, which is less optimised than the old.
+
+| Nodes | Before | Change 1 | 1 and 2 | All three | An allreduce |
+|--:|--:|--:|--:|--:|--:|
+| 16 | 22.3 | 1.53, 1.83 | 1.68, 1.80, with ushers forced | 1.89 | 0.25 |
+| 64 | 94 | 57 | 11.5 | 10.3 | 1.5 |
+| 256 | 382 | not run | 63, 51 | 50 | 11 to 14 |
+
+Each is one run. The old figures for 64 and 256 nodes are from an earlier day. The third change's gain is within the noise. Change 1 alone does little on 64 nodes, since one agreement's 189 packets exceed the burst.
+
+Simulated, where turns take no time, an agree takes 0.25 ms on 8 nodes and **0.46 ms on 64, 256 and 1,024**.
 
 | Not chosen | Why |
 |---|---|
@@ -38,6 +48,8 @@ So **93% was pacing**, and the work about 0.1 ms a node.
 - **Every small case** ([the test](../crates/agent/src/tests/ushers.rs)): five nodes with two ushers, and a last rank that is on time, a little late or very late. Any packet may be lost, held up for 25 or 120 ms or repeated, or may
   break its link, kill its sender, or stop or freeze its receiver. All 141,779 cases with up to two such faults, and all 11,877 with up to three losses, gave one exact decision in time and cost no healthy node. CI runs 1,523 of them.
 - Merged answers give back each node's own to the bit, on 1,000 random mixes.
-@SEEDS@
+- **307,270 fresh seeds** of the fault simulator passed, with 214,194 recoveries, and none failed. Ushers were used from 4 nodes on, since few seeds have 18. A seed costs 45 ms or more, so 295,500 were of the two plainest
+  families, from 63,000,000 and 65,000,000 on. The rest: 6,000 with every call, 2,000 with detours, 1,500 with models, 1,000 with exchanges, 800 with overlaps, 300 with joins, 150 with outages and 20 with weather.
+- On real processes, with ushers from 4 nodes on, the audit's sample of 29 runs had no violation.
 
 An earlier build, whose code was not kept, did much the same, and took 2.2 ms on 16 nodes.
