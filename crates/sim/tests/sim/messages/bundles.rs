@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_engine::{Error, Guarding, Subtask};
 use shoal_plan::Layout;
-use shoal_sim::fabric::{Damage, Hardware, Memory};
+use shoal_sim::fabric::{Damage, Hardware, Memory, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 use shoal_wire::{Buffer, CommId};
 
@@ -48,6 +48,23 @@ fn run_until(simulation: &mut Simulation, limit: Duration, seed: u64, is_done: i
     while !is_done() {
         assert!(simulation.step(limit), "seed {seed} is stuck");
     }
+}
+
+/// A round has 72 blocks between nodes. Simulated ranks take turns, so only each one's own share packets, which leaves 45.
+#[test]
+fn blocks_for_one_node_share_a_packet() {
+    let weather = Some(Weather { packets_per_second: f64::INFINITY, queue: PROMISED, loss: 0.0 });
+    let setup = Setup {
+        hardware: Hardware { weather, ..Hardware::default() },
+        ..Setup::new(&Layout::block(&NODES), 0)
+    };
+    let rounds = Default::default();
+    let mut simulation = Simulation::new(&setup, |caller| exchange_for_ever(caller, &rounds));
+    let [before, after] = [50, 150].map(|goal| {
+        run_until(&mut simulation, PROMISED, 0, || rounds[0].get() >= goal);
+        simulation.packets().sent
+    });
+    assert!(after - before < 100 * 55, "{} packets in 100 rounds", after - before);
 }
 
 #[test]
