@@ -65,6 +65,7 @@
 - [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
+- [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures
@@ -157,6 +158,7 @@
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
 - [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
+- [rare-failures](rare-failures.md): looping the tests under load, and the three bugs behind their rare failures.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [trial-of-mixed-faults](trial-of-mixed-faults.md): compression beside every kind of call, and faults during a move, where a lost recruit failed the job.
