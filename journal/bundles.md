@@ -34,6 +34,7 @@ The same build has one more change, which was not timed by itself: a block that 
 ## The price
 - **A late porter holds up ranks that are not its neighbours,** until their senders' loss timers run. That is 0.4 ms if a sender is waiting in a call, and a tick or two of 200 ms if it computes.
   So only a call within 1 ms of the last makes bundles, and a miss stops them for 32 to 65,536 calls. [A simulated test](../crates/sim/tests/sim/messages/bundles.rs) keeps each rank away for 5 s in turn, and no bystander waits for 1 s.
+- With 2% of packets lost on 3x3, 300 calls took 21 and 22 s, against 22 and 23 without bundles.
 - An early rank spins for up to 16 us before it sends.
 - The gain is that of sends at 12 us each. No real adapter was timed. Where a send costs 3 us, handing out will take most of it.
 
