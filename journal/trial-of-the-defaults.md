@@ -25,7 +25,10 @@ Its data was zeroes, land, counts, noise, and words that look like a ring's stam
 | 26 legal programs that wait for 33 s or more: `MPI_Waitany`, nonblocking, persistent and neighbourhood collectives, intercommunicators, locks, files, and data on a link of 1 Mbit/s | None | Only the two that wait for a revocation were taken for deadlocks. A real one was found |
 | 2,000 lines of up to 60,000 bytes, written in halves on five nodes under the stand-in for PBS | None | All whole |
 
-**Not tried:** huge pages under faults, which take minutes of transposes to move; the mends for flang, which were being replaced; and real machines.
+Later changes were read too, and tried on draft builds. [Bundles](bundles.md), packed and listed counts went into the same program: 54 more jobs were right. Whether bundles formed on that busy machine was not checked.
+Under flang 19, one model kept all records of three units, among them 777777 and a `NEWUNIT`, through a killed rank, and deallocating after each kind of wait was not refused.
+
+**Not tried:** huge pages under faults, which move only after gigabytes of transposes; a commit from C under flang; and real machines.
 
 ## Why the tests turned compression off
 
