@@ -1,0 +1,23 @@
+# What commits and faults cost
+
+The aim is a forecast that loses under 2% of its time to one fault an hour, and whose commit of 100 MB a rank costs at most 0.1 s.
+
+## A commit of 100 MB a rank
+
+Four hosts of one rank, with the kernel's TCP at 2.5 Gbit/s and no priorities. The data does not compress, and the model sleeps where it would compute.
+Measured at 63481701 on cores of their own, beside a busy machine. Each row is four commits of one run. *Slower steps* is what the first two thirds of an interval take beyond the pace of the last.
+
+| A step computes for | And | Stall, ms | Slower steps, ms |
+|---|---|--:|--:|
+| 2 ms | | 39 to 55 | 76 to 180 |
+| 2 ms | The link has no limit | 43 to 50 | 27 to 140 |
+| 1.5 ms | | 28 to 36 | 148 to 249 |
+| 1.5 ms | The pacer is told of a link of 1 Gbit/s | 42 to 45, and once 391 | 288 to 350 |
+| 10 ms | | 42 to 62 | Up to 68 |
+
+So the aim is **missed**, at 0.13 to 0.23 s. An earlier build lost 0.48 s. Nothing was changed for it, since neither idea gained:
+
+- **Stores that go round the cache.** With three or four processes at once, copying 100 MB with its checksum took 21 to 25 ms, and 23 to 27 ms with such stores. Checking the ward's copy takes 7 to 10 ms more. That is the whole stall on quiet cores, and it is bound by memory.
+- **A thinner copy,** to keep the link's queue short. Pacing it at 40% of the link made it worse, and taking the link's limit away helped little. So the cost is mostly the processor's time for 100 MB out and 100 MB in, and not the queue.
+
+With steps of 10 ms the service thread does that work while the model sleeps, which a model that really computes would pay for. Only fewer bytes, or RDMA, would remove it.
