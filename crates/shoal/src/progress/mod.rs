@@ -25,6 +25,7 @@ mod standstill;
 mod state;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod warnings;
 
 use std::io;
@@ -49,6 +50,7 @@ use self::lock::Lock;
 pub(crate) use self::membership::coarse_now_ns;
 use self::state::State;
 pub use self::state::report;
+use self::turn::Turn;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
 use crate::diagnose::crash_report::Collector;
 use crate::diagnose::messages;
@@ -162,15 +164,17 @@ impl Runtime {
         let locals = residents().count();
         let polls_in_kernel = state.engine.fabric().polls_in_kernel();
         let can_be_woken = state.engine.fabric().can_wake();
+        let hop = Duration::from_nanos(machine.hop_ns as u64);
         state.backoff.set_surroundings(Surroundings {
             can_be_woken,
             polls_in_kernel,
-            hop: Duration::from_nanos(machine.hop_ns as u64),
+            hop,
             crowding: machine.crowding,
             locals,
             cores: shoal_os::process::online_cores(),
             quota_cores: shoal_os::room::quota_cores(),
         });
+        state.alarm.turn = Turn::among(machine.crowding, hop);
         if machine.crowding == 1 {
             // A setting may say so where the count of cores did not.
             self.lock.favour_this_thread();
@@ -361,7 +365,7 @@ impl Runtime {
         state.engine.fabric().stand_down();
         state.parked.push(news.clone());
         state.keep_timers_running();
-        state.alarm.ring();
+        state.alarm.ring_for_sleeper();
         drop(state);
         news.wait();
         let mut state = self.lock.enter();
