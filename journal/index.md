@@ -75,6 +75,7 @@
 - [joining](joining.md): numbers are set aside for new nodes, and the job's vote gives them out.
 - [outages](outages.md): an agreement outlasts the call that had no quorum.
 - [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
+- [agreement-tree](agreement-tree.md): ushers carry the one protocol along a tree, and a decision refunds its packets.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.
@@ -85,6 +86,7 @@
 - [trial-of-libfabric](trial-of-libfabric.md): a short independent trial found nothing.
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
+- [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
