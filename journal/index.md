@@ -130,6 +130,7 @@
 - [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
 - [trial-of-the-short-path](trial-of-the-short-path.md): the pool and the short path of requests, tried by a model that wrote neither.
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
+- [trial-of-bands-and-ushers](trial-of-bands-and-ushers.md): transposes in bands, listed counts and agreement by ushers, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
 - [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
