@@ -17,6 +17,8 @@
 - [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
+- [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
@@ -65,6 +67,7 @@
 - [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
+- [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures
@@ -74,6 +77,7 @@
 - [joining](joining.md): numbers are set aside for new nodes, and the job's vote gives them out.
 - [outages](outages.md): an agreement outlasts the call that had no quorum.
 - [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
+- [agreement-tree](agreement-tree.md): ushers carry the one protocol along a tree, and a decision refunds its packets.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.
@@ -84,6 +88,7 @@
 - [trial-of-libfabric](trial-of-libfabric.md): a short independent trial found nothing.
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
+- [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
@@ -125,6 +130,7 @@
 - [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
 - [trial-of-the-short-path](trial-of-the-short-path.md): the pool and the short path of requests, tried by a model that wrote neither.
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
+- [trial-of-bands-and-ushers](trial-of-bands-and-ushers.md): transposes in bands, listed counts and agreement by ushers, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
 - [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
@@ -157,6 +163,7 @@
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
 - [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
+- [rare-failures](rare-failures.md): looping the tests under load, and the three bugs behind their rare failures.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [trial-of-mixed-faults](trial-of-mixed-faults.md): compression beside every kind of call, and faults during a move, where a lost recruit failed the job.
