@@ -71,7 +71,7 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 
 | Kind | Design | Result |
 |---|---|---|
-| An array has moved, and its old block has a new owner | During a check, see the program's `free` and `realloc`. Refuse a freed array that stands still, or whose difference would be excused | Built. A model of 20 steps gave 31607 and 1000 for 2000, and is now refused. One that gets the same block back still passes. It costs a system call for each `free`, from a recovery until its next commit |
+| An array has moved, and its old block has a new owner | During a check, see the program's `free`, and each `realloc` that moves a block. At first any `realloc` counted, which refused a right model. Refuse a freed array that stands still, or whose difference would be excused | Built. A model of 20 steps gave 31607 and 1000 for 2000, and is now refused. One that gets the same block back still passes. It costs a system call for each `free`, from a recovery until its next commit |
 | The same, but nothing is freed, as with static arrays | None. A place that the model has left, and that varies, is a protected timer beside state that reaches no protected array | Cannot be told |
 | A job that resumes | Rehearse two steps after its first commit: [one line](rehearse-on-resuming.patch) | Built, and not adopted. See below |
 | State that acts late in an interval | Rehearse a whole interval after a job's first recovery | Not built. That recovery would repeat an interval more, and a forcing that is read once a day still escapes commits that come each hour |

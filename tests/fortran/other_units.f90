@@ -1,5 +1,5 @@
-! Units in the resilient loop, for a compiler whose runtime the library does not know. The loop and the commit are called from C.
-! With an argument, a unit is opened too early.
+! Units in the resilient loop, for a compiler whose runtime the library does not know. It commits from Fortran and from C.
+! With an argument, a unit is opened too early. If DRIVER is set, the loop is called from C.
 module series
   use, intrinsic :: iso_c_binding
   use mpi_f08
@@ -29,16 +29,23 @@ contains
     call commit_from_c()
     if (system('grep -q C series && grep -q C far' // c_null_char) /= 0) error stop 'the commit from C has not written the records'
   end subroutine
+
+  subroutine model_for_fortran()
+    call model
+  end subroutine
 end module
 
 program other_units
   use series
   implicit none
+  integer :: lacks_driver
+  call get_environment_variable('DRIVER', status=lacks_driver)
   call MPI_Init()
   open (10, file='/dev/null')
   open (11, status='scratch')
   if (command_argument_count() > 0) open (12, file='early')
-  call run_from_c(c_funloc(model))
+  if (lacks_driver == 0) call run_from_c(c_funloc(model))
+  if (lacks_driver /= 0) call MPIX_Run_resilient(model_for_fortran)
   call MPI_Finalize()
   print '(a)', 'passed'
 end program

@@ -3,7 +3,9 @@
  *
  *   keeps    the array lives on in it
  *   varies   the array is elsewhere, and the block's new owner stores what differs in each process
- *   rests    the same, but it stores a constant */
+ *   rests    the same, but it stores a constant
+ *
+ * A second array is constant, and is resized in its place. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdint.h>
@@ -19,10 +21,12 @@ static int model(void *habit) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("level", block, 1, MPI_LONG);
-    long level = *block;
+    long level = *block, *volatile depth = calloc(1, sizeof(long));
+    MPIX_Checkpoint_protect("depth", depth, 1, MPI_LONG);
     while (step < 20) {
         MPI_Barrier(MPI_COMM_WORLD);
         level += 100;
+        depth = realloc(depth, sizeof(long));
         uintptr_t address = (uintptr_t)block;
         free(block);
         do

@@ -51,7 +51,7 @@ const PROBES: usize = 32;
 
 static FREES: &[&Import] = imports! {
     c"free" => note_free,
-    c"realloc" => note_free,
+    c"realloc" => resize,
 };
 
 fn places_of(address: usize) -> impl Iterator<Item = &'static AtomicUsize> {
@@ -69,6 +69,19 @@ fn note_free(&mut [block, ..]: &mut Arguments) -> Option<isize> {
         let _ = place_of(block)?.compare_exchange(block, block | FREED, Relaxed, Relaxed);
     }
     None
+}
+
+/// A block that stays in its place has not been freed, which only the result shows.
+unsafe fn resize(arguments: &mut Arguments) -> Option<isize> {
+    let [block, bytes, ..] = *arguments;
+    place_of(block).filter(|place| block != 0 && place.load(Relaxed) == block)?;
+    // SAFETY: this is the program's own call.
+    let result =
+        unsafe { libc::realloc(std::ptr::with_exposed_provenance_mut(block), bytes) }.expose_provenance();
+    if ![0, block].contains(&result) {
+        note_free(arguments);
+    }
+    Some(result.cast_signed())
 }
 
 /// Sees blocks being freed even if they get a new owner at once. It slows each `free` of the program's, so it is for short spells.
