@@ -15,9 +15,10 @@ A loop must not start under `nohup`, since one test needs `SIGHUP`.
 | A move was not announced | 2 runs | [Its reason left with the old keepers](moves.md#wrong-guesses) | The product |
 | A link fell back to TCP again after it had healed | 8 of 120, in a loop of its own | [A stale detour](bugs/stale-detour-undoes-a-return.md) | The product |
 | A Fortran model recovered from a later checkpoint than meant | Only in a full run | It killed its keeper, and ran on until the signal for that came. One Python model did so too | The test |
+| A stalled collective write succeeded though a rank had crashed | 1 run, in a later loop | That rank had done its part, and the news had yet to come. The test now waits for it | The test |
 | 100 crashes took over 400 s | 1 run, at a load of 480 | It was still getting on | The machine |
 
-Three of the five were bugs of the product, which a retry or a looser assertion would have hidden. A program that stages the loss of its keeper must kill itself next, or pause.
+Three of the six were bugs of the product, which a retry or a looser assertion would have hidden. A program that stages the loss of its keeper must kill itself next, or pause.
 
 ## Left alone
 

@@ -465,19 +465,31 @@ static void at_once_on_two_mounts(void) {
     OK(MPI_File_close(&file));
 }
 
-/* Rank 0 stalls with the others' data in hand, and rank 2 crashes. */
+static void *hear_of_crash(void *unused) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    CHECK(MPI_Recv(NULL, 0, MPI_BYTE, 2, 0, WORLD, IGNORE), "rank 2 sends nothing");
+    announce("heard");
+    return unused;
+}
+
+/* Rank 0 stalls with the others' data in hand, and rank 2 crashes. Rank 2 may have done all its part by then, so rank 0's call
+ * is sure to fail only if rank 0 has heard of the crash before it goes on. */
 static void stalled_aggregator(void) {
     static char data[2][4096];
     MPI_Datatype row;
     MPI_Type_contiguous(sizeof data[0], MPI_CHAR, &row);
     open_as("tide", NEW), view((1 + rank) * sizeof data[0], MPI_CHAR, resized(row, size * sizeof data[0]), "native");
     stalls_in_write = rank == 0;
+    pthread_t listener;
+    if (rank == 0)
+        pthread_create(&listener, NULL, hear_of_crash, NULL), pthread_detach(listener);
     if (rank == 2)
         CHECK(!system("(until [ -e stalled ]; do sleep 0.01; done; kill -9 $PPID) &"), "no shell");
     CHECK(MPI_File_write_all(file, data, sizeof data, MPI_CHAR, IGNORE), "the write has succeeded");
     if (rank == 1) {
         int error = MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE);
-        puts(class_of(error) == MPI_ERR_FILE_IN_USE ? "refused" : "written"), fflush(stdout), announce("go"), await("ended");
+        puts(class_of(error) == MPI_ERR_FILE_IN_USE ? "refused" : "written"), fflush(stdout);
+        await("heard"), announce("go"), await("ended");
         puts(MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE) ? "refused" : "written"), fflush(stdout), announce("checked");
     }
     announce("ended"), await("checked");
