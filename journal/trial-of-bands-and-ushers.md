@@ -14,5 +14,9 @@ By a model that wrote none of that code. It read the changes for weak places, an
 
 One even split seemed to give different flags. The program had not repeated an agree after `MPIX_ERR_NO_QUORUM`, as the manual demands, and the commit before did the same.
 
-**Not tried:** bands as chosen by themselves, which takes 2,048 ranks; bands under resets, damage or compression; ushers among over 40 nodes, with spares or with nodes that join; several agreements at once; a memory checker.
+On the release build, two more jobs in bands were exact through resets, flipped bits, a cut link and a pause. With one rank under memcheck, bands and listings had no report of their own.
+With every rank under it on two cores, two jobs had not ended after 60 s and were stopped.
+Memcheck did report each of these jobs once, and an empty program on two nodes, at its first datagram, and did at 63481701 too. It takes the MAC for uninitialised, and traces that to the stack of `NetworkSetup::open`, which makes the cipher's key. The cause was not found.
+
+**Not tried:** bands as chosen by themselves, which takes 2,048 ranks; bands on data that compresses; ushers among over 40 nodes, with spares or with nodes that join; several agreements at once.
 The [longer loss timeout for halos](needless-copies.md) was only read, and run beside other tests with 2% loss.
