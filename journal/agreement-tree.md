@@ -26,6 +26,8 @@ Medians of `agree` in a loop with a barrier between, in ms. Emulated nodes of on
 
 Each is one run. The old figures for 64 and 256 nodes are from an earlier day. The third change's gain is within the noise. Change 1 alone does little on 64 nodes, since one agreement's 189 packets exceed the burst.
 
+**The aim for 256 nodes is missed:** 4.4 allreduces, on a draft. There 16 agents share each core, so the time is the sum of their turns, and each turn saves and scans a record for every node. A release build was not timed.
+
 Simulated, where turns take no time, an agree takes 0.25 ms on 8 nodes and **0.46 ms on 64, 256 and 1,024**.
 
 | Not chosen | Why |
@@ -50,6 +52,7 @@ Simulated, where turns take no time, an agree takes 0.25 ms on 8 nodes and **0.4
 - Merged answers give back each node's own to the bit, on 1,000 random mixes.
 - **307,270 fresh seeds** of the fault simulator passed, with 214,194 recoveries, and none failed. Ushers were used from 4 nodes on, since few seeds have 18. A seed costs 45 ms or more, so 295,500 were of the two plainest
   families, from 63,000,000 and 65,000,000 on. The rest: 6,000 with every call, 2,000 with detours, 1,500 with models, 1,000 with exchanges, 800 with overlaps, 300 with joins, 150 with outages and 20 with weather.
-- On real processes, with ushers from 4 nodes on, the audit's sample of 29 runs had no violation.
+- So did 40 seeds of over 100 nodes, with ushers only where the product has them.
+- On real processes, with ushers from 4 nodes on, the audit's sample of 29 runs had no violation, and 214 tests of failures and recovery passed. Seventeen more gave no result: 12 lacked mpi4py, and 5 had not ended after four minutes, most likely waiting for free cores.
 
 An earlier build, whose code was not kept, did much the same, and took 2.2 ms on 16 nodes.

@@ -189,6 +189,7 @@
 - [real-machines](real-machines.md): speed and faults off the emulator.
 - [changed-tests](changed-tests.md): independent verdicts on the tests that changed since the last release.
 - [changed-tests-of-batches-and-moves](changed-tests-of-batches-and-moves.md): which tests that changed with batches, compression and moves are as strict, and which are not.
+- [changed-tests-of-bundles-and-bands](changed-tests-of-bundles-and-bands.md): the same for the next round of changes, and a trial of its mends.
 - [eased-tests](eased-tests.md): the verdict on each test that was eased before the last release.
 - [restart-checked](restart-checked.md): a first user of the manual, and the tests that the restart had left with nothing to show.
 - [record-at-size](record-at-size.md): a record of 303 jobs with few files, held against each promise.
