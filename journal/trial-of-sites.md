@@ -37,13 +37,16 @@ On the layout `2,1`, through `shoal mpich`, the lone rank killed itself. `Agree`
 
 ## valgrind
 
-A halo of 20 steps in a release build gave right results and no invalid read or write, but was not clean. None of these is mended.
+A halo of 20 steps in a release build gave right results and no invalid read or write, but was not clean. Only the first is mended.
 
 | Layout | Report | Likely cause |
 |---|---|---|
 | One node | Two branches on unset values, in `Echoes::new` during `MPI_Init` | The payload of an empty `Option` in a flattened iterator |
 | Two nodes | About 800 to 900 errors a rank, nearly all for unset bytes in `sendto`, at a datagram's byte 20 | That is where its MAC begins. The bytes come from the stack of `NetworkSetup::open`, perhaps by way of the cipher's key. This was not proved |
 | Any, with `--leak-check=full` | 73,728 bytes definitely lost in two blocks, and up to 14 small ones possibly lost | Both are allocated once, as the library loads and in `MPI_Init` |
+
+**An attempt on the MAC that failed.** We guessed at unused bits in the key's table, and declared the key initialised by a client request. A draft build was then free of that report, but a release build was not, so the request is gone again.
+The next guess is a vector register that the cipher's assembly cancels against itself, which memcheck cannot see through. Declaring each MAC initialised would hide that, and was not tried. It is [a known issue](../tests/known/memcheck_reports_a_datagrams_mac).
 
 ## Changed tests
 

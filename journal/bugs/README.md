@@ -341,6 +341,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [One open gave its ranks different files](one-open-two-files.md)
 - [A user's operation hung behind a file call](operation-behind-a-file-call.md)
 - [A blocking reduction ran its operation on another thread](operation-on-another-thread.md)
+- [The simulator's oracle counts a revocation that was never made](oracle-counts-an-unmade-revocation.md)
 - [The simulator's oracle misses a relay that comes late](oracle-misses-a-late-relay.md)
 - [A commit at the top of the loop hid that a rank's record was lost](commit-at-the-top-hid-a-lost-record.md)
 - [A rank's departure overtook its report of a mismatch](departure-overtakes-a-mismatch.md)

@@ -175,12 +175,6 @@ fn status_finds_a_job_in_time_among_very_many_descriptors() {
 }
 
 #[test]
-#[ignore = "it needs valgrind; run `tests/run mended-bugs`"]
-fn memcheck_finds_nothing_in_an_empty_program() {
-    passes(3, "tests/trials/memcheck/run build/prefix");
-}
-
-#[test]
 #[ignore = "it needs the earlier releases; run `tests/run mended-bugs`"]
 fn survivors_go_on_if_only_the_launcher_or_the_library_is_an_earlier_releases() {
     passes(

@@ -61,8 +61,6 @@ impl Cipher {
     pub fn new(secret: &Secret, me: Process) -> io::Result<Self> {
         let key = UnboundKey::new(&AES_128_GCM, &secret.mac("shoal datagram key", &[]));
         let key = Box::new(LessSafeKey::new(key.expect("a MAC is as long as a key")));
-        // The table of GHASH has unused bits from whatever was in a register. memcheck would trace them into every MAC.
-        shoal_os::memcheck::declare_initialised(&*key);
         Ok(Self { key, job_tag: job_tag(secret), me: me as u32, counter: getrandom::u64()? })
     }
 
