@@ -23,8 +23,6 @@ Once every rank starts afresh, a survivor's memory no longer hides any of that. 
 - **An array that stands still matches, and proves nothing.** A tester read a forcing only in every tenth step, packed the state only before each commit, and forgot something only on the node that was lost. Each was wrong with status 0.
   Now every array that changes in the interval must have been seen changing, or a rehearsal follows. That costs one more start in a job's life for a model that, say, protects the length of its output just before each commit.
   Rehearsing after every recovery would be simpler, but would repeat an interval and its output for every model.
-- **One rank's record does not speak for another's.** An array counted as tried once any rank had seen it change. A sweep of 7 faults, 6 shapes of loop and 3 mistakes ended 3 of 126 jobs on wrong values with status 0 (measured).
-  In each, the one rank that forgot something crashed a step after a commit, before its first look at the change, while the others got further. Such a rank now counts as one without a record, which costs at most one start in a job's life.
 - **The only counter may be what goes wrong.** Looks that pair by its value then never pair. Its array is now compared after as many changes.
 - **A fresh pass that lags by a step matches at every even look.** That is a model which swaps a protected array with one that is not, and commits after an odd step. The first look differs, but only the last counted.
   An earlier difference now stands if the record's array has not changed since, because nothing can then have overwritten its cause.
@@ -63,6 +61,10 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 - State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
 - State that only the lost node's ranks had, and that changed once, before the checkpoint. Their records went with their keepers.
   If it changes all the time it is found: the first such recovery of a job is rehearsed, unless an earlier check had every rank's record. That costs one start in a job's life.
+- State that only some ranks had, even if it changes all the time, if their records end before it has acted while another rank's goes on. An array counts as tried once any rank has seen it change.
+  A sweep of 7 faults, 6 shapes of loop and 3 mistakes met that in 3 of 126 jobs, each after a crash one step past a commit. The other 123 were refused, and 42 right models passed (measured).
+  [A patch](lagging-rank.patch) counts such a rank as one without a record, which costs a job at most one more start. With it those three jobs are refused, and the known case's `alone` is no longer wrong.
+  It is not applied, since it is not proved. Of the 353 tests of recovery about 245 ran and passed, at a load of up to 400. Two with 100 crashes each failed, and the run was ended before it printed why. Their limit of 400 s is the first suspect. Run those on a quiet machine, and then the rest.
 - Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
 - A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.

@@ -20,8 +20,8 @@ static int model(void *context) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("level", level, 1, MPI_LONG);
     while (step < 20) {
-        MPI_Barrier(MPI_COMM_WORLD);
-        inflow += makes("always") || (makes("once") && step == 2);
+        MPI_Barrier(makes("alone") ? MPI_COMM_SELF : MPI_COMM_WORLD);
+        inflow += makes("always") || (makes("alone") && rank == 1) || (makes("once") && step == 2);
         /* Freed memory that has a new owner holds addresses and the like, which differ in each process. */
         if (makes("moves"))
             second_place = *level, level = &second_place, first_place = getpid();
@@ -31,7 +31,7 @@ static int model(void *context) {
         if (++step % 5 == 0 && step < 20)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (rank == 1 && step == atoi(words[2]) && mkdir("died", 0700) == 0)
-            kill(words[3] ? getppid() : getpid(), SIGKILL), pause();
+            usleep(200000), kill(words[3] ? getppid() : getpid(), SIGKILL), pause();
     }
     MPI_Allreduce(MPI_IN_PLACE, level, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
     if (rank == 0)
