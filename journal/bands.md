@@ -8,6 +8,18 @@
 All figures are **simulated** by `make forecast`, with 300 us of computing and halos of 4 KiB unless stated. No cost of the simulator's was changed. Each cell is steps a second, and the share of the link.
 Most runs are the first 16 to 20 ms, so they have 15 to 30 steps with the slow first one among them, and a few points are noise.
 
+## At full size
+
+    make forecast FORECAST='--algorithms shoal --parts both --compute-us 300 --halo-bytes 4096 --first-ms 80 --priorities'
+
+| 512x64, over a quarter of the transpose | Steps a second | Aim | p99, us | Share of the link | Aim |
+|---|--:|--:|--:|--:|--:|
+| With priorities | 1,503 | 1,600 | 797 | 83.9% | 85% |
+| Without | 1,210 | 1,600 | 1,352 | 85.8% | 80% |
+
+**Both aims for steps are missed,** and the job's 1,500 are only just reached, with priorities. A node has 1,022 connections for the transpose (calculated). The old order was not run for as long: over its first 16 ms it gave [1,407 and 904](two-hops.md).
+A card with one queue was not run.
+
 ## How it was found
 
 A trial of another idea happened to give 1,324 steps a second at 80% on 64x64 without priorities, under the old rules. Its incoming ring held three rounds of all 63 peers, so [slabs were each other's credit](bursts.md), and no grant was sent.
@@ -61,8 +73,8 @@ No layout of the testbed takes bands, and **no real network that fast has run th
 
 ## What stands in the way
 
-With priorities a step takes about 645 us, against 570 alone and 625 for the aim. A rank packs, writes, reads and unpacks 96 KiB in each step, and every step waits for whoever is in the middle of a slice.
-Without them, both hops of the allreduce and the halo also wait in a port that is 88% busy. Sending only in the step's last wait empties it, but then the link idles: 1,390 at 76%, and with priorities 1,544 at 68%.
+With priorities a step takes 665 us, against 570 alone and 625 for the aim. A rank packs, writes, reads and unpacks 96 KiB in each step, and every step waits for whoever is in the middle of a slice.
+Without them, both hops of the allreduce and the halo also wait in a port that is 86% busy. Sending only in the step's last wait empties it, but then the link idles: 1,390 at 76%, and with priorities 1,544 at 68%.
 Only one sender for each port gave both, and that takes a connection from each rank to each node, or datagrams.
 
 ## What failed
