@@ -71,6 +71,9 @@ These were not tuned for.
 from 64 nodes on, with 32 to 64 ranks each, on fast links, with a core for each rank, and for blocks under 32 KiB. Why nodes of 192 lose was not traced. In return such a node needs 2 connections to each peer, where it needed one for each of its ranks.
 No layout of the testbed takes bands, and **no real network that fast has run them.** `SHOAL_ALGORITHM=streamed:copies=2` gives the old order.
 
+The checker proves bands on small layouts, and the simulator repairs them through resets and damage. The seeded faults of CI also held once with bands forced, though many of those jobs have too few nodes for any.
+The plan for 512x64 has not been proved.
+
 ## What stands in the way
 
 With priorities a step takes 665 us, against 570 alone and 625 for the aim. A rank packs, writes, reads and unpacks 96 KiB in each step, and every step waits for whoever is in the middle of a slice.

@@ -15,4 +15,4 @@ A model that wrote none of that code read its changes for weak places, and tried
 | Stretched timers delay progress or errors | 16 ranks on one core, 500 us apart: 2 MiB from a sender that computes; a kill, two kinds of pause and a cut | Received in 20 ms; all errors within about 8 s |
 | The round to seven nodes at start-up | 21 nodes; bad values of `tunnel` | It starts; they are refused |
 
-**Not tried:** a fault in the middle of start-up's round, 64 ranks on a node, several rails, threads, persistent neighbourhood calls, Fortran, Python, and a memory checker. Few of the calls came soon enough after the last to be bundled, and they were not counted.
+**Not tried:** a fault in the middle of start-up's round, 64 ranks on a node, several rails, threads, persistent neighbourhood calls, Fortran, Python, and a memory checker. How many of the calls were bundled was not counted.
