@@ -53,6 +53,6 @@ Simulated, where turns take no time, an agree takes 0.25 ms on 8 nodes and **0.4
 - **307,270 fresh seeds** of the fault simulator passed, with 214,194 recoveries, and none failed. Ushers were used from 4 nodes on, since few seeds have 18. A seed costs 45 ms or more, so 295,500 were of the two plainest
   families, from 63,000,000 and 65,000,000 on. The rest: 6,000 with every call, 2,000 with detours, 1,500 with models, 1,000 with exchanges, 800 with overlaps, 300 with joins, 150 with outages and 20 with weather.
 - So did 40 seeds of over 100 nodes, with ushers only where the product has them.
-- On real processes, with ushers from 4 nodes on, the audit's sample of 29 runs had no violation, and 214 tests of failures and recovery passed. Seventeen more gave no result: 12 lacked mpi4py, and 5 had not ended after four minutes, most likely waiting for free cores.
+- On real processes, with ushers from 4 nodes on, the audit's sample of 29 runs had no violation, and 213 tests of failures and recovery passed. Seventeen more gave no result: 12 lacked mpi4py, and 5 had not ended after four minutes, most likely waiting for free cores.
 
 An earlier build, whose code was not kept, did much the same, and took 2.2 ms on 16 nodes.
