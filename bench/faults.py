@@ -46,7 +46,7 @@ def run(shoal: Path, folder: Path) -> tuple[float, str]:
         for minute, injected in enumerate(FAULTS.values())
         for fault, delay in injected
     ]
-    network = ["--layout=8x1", "--spares=9", "--latency=50us", "--bandwidth=1gbit"]
+    network = ["--layout=8x1", "--spares=8", "--latency=50us", "--bandwidth=1gbit"]
     command = [str(shoal), "run", *network, *faults, "--", "./model", "forecast=yes", "state=16000000"]
     log = folder / "log"
     with log.open("w") as output:

@@ -21,3 +21,16 @@ So the aim is **missed**, at 0.13 to 0.23 s. An earlier build lost 0.48 s. Nothi
 - **A thinner copy,** to keep the link's queue short. Pacing it at 40% of the link made it worse, and taking the link's limit away helped little. So the cost is mostly the processor's time for 100 MB out and 100 MB in, and not the queue.
 
 With steps of 10 ms the service thread does that work while the model sleeps, which a model that really computes would pay for. Only fewer bytes, or RDMA, would remove it.
+
+## Faults at random
+
+Measured with the release build of 71ee9c5e, at loads of 110 to 560 on 32 cores. The seventeen recorded cases of lost or stored data held three times in a row.
+Of five cases of silence, four held. In the fifth, a job with two crashes and a joining node did not finish, and its output was not kept. It finished in all of 191 further runs, so that is not explained.
+
+A forecast on hosts with the kernel's network then met faults drawn from seeds, and every step was computed again without MPI. Of 100 seeds, 75 ran before the machine was needed. None gave a wrong value or lost a checkpoint, and 70 held in full:
+
+| Seeds | What happened |
+|---|---|
+| 11, 40 | Ten models were killed before any new checkpoint was confirmed, so the job gave up, as the manual says |
+| 68, 73 | In an outage of the whole network, ranks that had asked for error codes got theirs after 12 s, within 0.2 s of its end. A rank that is out of touch [is held](gate.md), so it cannot get one sooner |
+| 45 | The script failed, since it found fewer than three living ranks, perhaps between two passes. It was not judged |
