@@ -18,7 +18,7 @@ Most runs are the first 16 to 20 ms, so they have 15 to 30 steps with the slow f
 | Without | 1,210 | 1,600 | 1,352 | 85.8% | 80% |
 
 **Both aims for steps are missed,** and the job's 1,500 are only just reached, with priorities. A node has 1,022 connections for the transpose (calculated). The old order was not run for as long: over its first 16 ms it gave [1,407 and 904](two-hops.md).
-A card with one queue was not run.
+With one queue in the card, run only on 130x64, bands give 853 steps a second at 85%, and the old order 837 at 68%.
 
 ## How it was found
 
