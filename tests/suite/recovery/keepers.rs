@@ -219,6 +219,16 @@ fn a_spare_has_the_environment_of_the_rank_that_it_replaces() {
 }
 
 #[test]
+fn environments_that_the_keepers_gather_in_several_pieces_arrive_whole() {
+    let long = "[ $PMI_RANK = 0 ] || export A=$(printf %0100000d $PMI_RANK) B=$(printf %0100000d 1)";
+    let wrapper = format!("sh -c '{long}; [ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'");
+    assert_prints(
+        &format!("HARM=keeper shoal run --layout 3x1 --spares 1 -- {wrapper}"),
+        &["going on from", "sum 4080"],
+    );
+}
+
+#[test]
 fn a_spare_keeps_the_variables_of_its_host() {
     let wrapper = "sh -c '[ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'";
     let line = format!("HARM=keeper shoal run --layout 3x1 --spares 1 -- {wrapper}");
