@@ -59,7 +59,7 @@ On 4x4, with 12 senders, Shoal and Open MPI both take 4.7 to 4.8. There Shoal's 
 So with 20 senders the receiver is the limit. [Holding blocking sends](batches.md#the-price) would mend it, but only a nonblocking send may be held.
 
 ## Patterns from other libraries' reports
-Each is timed beside a plainer way to do the same. Receives in another order, short synchronous sends and communicators of one rank are within their bounds. Four were not, and [three still are not](../tests/known/three_patterns_are_slow):
+Each is timed beside a plainer way to do the same. Receives in another order, short synchronous sends and communicators of one rank are within their bounds. [Four are not](../tests/known/four_patterns_are_slow):
 
 | Pattern | Over its control | Bound | Cause |
 |---|--:|--:|---|

@@ -36,6 +36,13 @@ static void one_rank(bool is_control) {
         is_control ? MPI_Comm_size(MPI_COMM_SELF, &size) : MPI_Barrier(MPI_COMM_SELF);
 }
 
+static void gatherv(bool is_control) {
+    double mine[10] = {0}, all[20];
+    for (int i = 0; i < 5000; i++)
+        is_control ? MPI_Gather(mine, 10, MPI_DOUBLE, all, 10, MPI_DOUBLE, 0, WORLD)
+                   : MPI_Gatherv(mine, 10, MPI_DOUBLE, all, (int[]){10, 10}, (int[]){0, 10}, MPI_DOUBLE, 0, WORLD);
+}
+
 static double best_seconds(void (*pattern)(bool), bool is_control) {
     double best = 1e30;
     for (int try = 0; try < 5; try++) {
@@ -54,7 +61,7 @@ int main(int argc, char **argv) {
         const char *name;
         void (*pattern)(bool);
         int allowed;
-    } cases[] = {{"broadcasts", broadcasts, 4}, {"holes", holes, 6}, {"one_rank", one_rank, 10}};
+    } cases[] = {{"broadcasts", broadcasts, 4}, {"holes", holes, 6}, {"one_rank", one_rank, 10}, {"gatherv", gatherv, 3}};
     MPI_Init(&argc, &argv), MPI_Comm_rank(WORLD, &rank);
     bool is_control = getenv("CONTROL") && !strcmp(getenv("CONTROL"), "1");
     for (size_t i = 0; i < sizeof cases / sizeof *cases; i++) {
