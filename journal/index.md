@@ -129,6 +129,7 @@
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
 - [buffer-pool](buffer-pool.md): one pool of buffers for a node, so that a frame holds 64 KiB however many ranks there are.
 - [trial-of-the-short-path](trial-of-the-short-path.md): the pool and the short path of requests, tried by a model that wrote neither.
+- [trial-of-bundles](trial-of-bundles.md): bundles, packed blocks and stretched timers, tried by a model that wrote none of them.
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
 - [trial-of-bands-and-ushers](trial-of-bands-and-ushers.md): transposes in bands, listed counts and agreement by ushers, tried by a model that wrote none of them.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
@@ -189,6 +190,7 @@
 - [real-machines](real-machines.md): speed and faults off the emulator.
 - [changed-tests](changed-tests.md): independent verdicts on the tests that changed since the last release.
 - [changed-tests-of-batches-and-moves](changed-tests-of-batches-and-moves.md): which tests that changed with batches, compression and moves are as strict, and which are not.
+- [changed-tests-of-bundles-and-bands](changed-tests-of-bundles-and-bands.md): the same for the next round of changes, and a trial of its mends.
 - [eased-tests](eased-tests.md): the verdict on each test that was eased before the last release.
 - [restart-checked](restart-checked.md): a first user of the manual, and the tests that the restart had left with nothing to show.
 - [record-at-size](record-at-size.md): a record of 303 jobs with few files, held against each promise.
