@@ -25,10 +25,10 @@ That model did write the tests of [the tree of ushers](agreement-tree.md) and of
 ## New tests that could depend on the machine
 
 - `halo_budgets` needs valgrind and strace, and so ptrace. It takes the least of 200 exchanges, and its instruction budgets have about 15% to spare, so another compiler or C library could break them.
-- `assert_proved_at_once` counts restarts, and a rank that lags at a crash now causes one more. Its crashes come two steps after a commit. Its C and Fortran uses held in 16 runs of three tests, at a load of about 200. The Python one was not run.
+- `assert_proved_at_once` counts restarts. A mend that rehearses once more for a rank that lagged could make that count depend on timing, and is now only a patch. With it, the C and Fortran uses held in 16 runs of three tests, at a load of about 200. The Python one was not run.
 - The tests of compression and of a drain strike at fixed times, but accept the fault at any moment.
 
-Eleven new tests of real processes and four changed ones passed three times each, two at once, on a draft build at a load of over 100. The new tests of hooks, of a move beside a partner, of bands and of a lagging rank were only read.
+Eleven new tests of real processes and four changed ones passed three times each, two at once, on a draft build at a load of over 100. The new tests of hooks, of a move beside a partner and of bands were only read.
 
 ## Trying the mends as a user
 
