@@ -194,6 +194,7 @@
 - [eased-tests](eased-tests.md): the verdict on each test that was eased before the last release.
 - [restart-checked](restart-checked.md): a first user of the manual, and the tests that the restart had left with nothing to show.
 - [record-at-size](record-at-size.md): a record of 303 jobs with few files, held against each promise.
+- [record-after-batches](record-after-batches.md): the latest record, held against each promise: no wrong answer or loss, and a false status after a drain.
 - [mixtures](mixtures.md): a seeded mixture of calls on real processes, and the bugs that it finds.
 - [core-leftovers](core-leftovers.md), [detector-limits](detector-limits.md) and [unusual-programs](unusual-programs.md): why the remaining known issues are open.
 - [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
