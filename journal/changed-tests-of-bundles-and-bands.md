@@ -45,3 +45,5 @@ On four emulated nodes, with a model written for this:
 | 24 mismatches in a row, each followed at once by freeing the communicator | One class on all ranks |
 
 The mends for other Fortran compilers were tried only by their own tests, and the return from a detour not at all.
+
+**The tree's two changed tests** were read by a model that wrote neither. The limit on a vote went from 1.1 ms a node to 1.1 ms, on the same layouts. `any_number_of_them_end_in_time` lost only its `should_panic`. Both are stricter.
