@@ -22,6 +22,34 @@ So the aim is **missed**, at 0.13 to 0.23 s. An earlier build lost 0.48 s. Nothi
 
 With steps of 10 ms the service thread does that work while the model sleeps, which a model that really computes would pay for. Only fewer bytes, or RDMA, would remove it.
 
+## Another fault each minute
+
+[bench/faults.py](../bench/faults.py), with the release build of 71ee9c5e, on eight emulated nodes at 1 Gbit/s. Steps take 23.4 ms, and 16 MB a rank is committed every 6 s. The job ended right.
+It is one run, at loads of 20 to 140 on 32 cores. The drain's figure is mostly that noise, so any figure may be some 6 s off.
+
+| Fault | Time lost, s | Steps repeated | Of that time, not for those, s |
+|---|--:|--:|--:|
+| A model crashes | 7.7 | 225 | 2.2 |
+| A node's processes are killed | 2.4 | 105 | 0 |
+| A node freezes | 14.6 | 203 | 9.6 |
+| A node pauses for 5 s | 4.5 | 0 | 4.5 |
+| A link is cut | 4.9 | 0 | 4.9 |
+| A node is cut off | 11.7 | 56 | 10.3 |
+| A link has a tenth of its rate | 17.2 | 1 | 17.2 |
+| A node is drained | 6.6 | 1 | 6.6 |
+| A node pauses for 5 s of every 6 | 41.3 | 1 | 41.3 |
+| A node computes three times as long | 21.9 | 1 | 21.9 |
+
+The mean step exceeded the median by 1.15 ms, so a commit cost at most 0.3 s. A silent node costs 10 s and half an interval. From that, for one an hour and without the model's own set-up:
+
+| Model | Saves every | Share, derived |
+|---|---|---|
+| In the loop | Minute | (10 + 30) / 3600 + 0.3 / 60 = 1.6% |
+| Unchanged, under `--restarts` | Ten minutes | (10 + 300) / 3600 = 8.6%, and the time to write its files |
+
+A node that limps is judged over two commits, so it costs far more than here if those are a minute apart, and a model that is unchanged never leaves it. The aim of 2% is not met for those.
+Three earlier runs on a crowded machine gave no usable times. In one, a move for computing came first, and the rule of ten minutes' peace then left a slow link and a pausing node in place. In another, with steps of 45 ms, the slow link and the slow node were not blamed within their minutes.
+
 ## Faults at random
 
 Measured with the release build of 71ee9c5e, at loads of 110 to 560 on 32 cores. The seventeen recorded cases of lost or stored data held three times in a row.
