@@ -1,6 +1,6 @@
 """Draws the comparison: a bar for each figure, from level with the best peer to Shoal's speed-up over it.
 
-`python3 bench/plot.py journal/tuned.json > bench/tuned.svg` draws medians that `testbed/accept` has printed."""
+`python3 bench/plot.py journal/final-times.json > bench/tuned.svg` draws runs of `testbed/accept`'s rows."""
 
 import json
 import math

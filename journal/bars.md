@@ -76,7 +76,7 @@ And on 4x64 with 48 KiB, a step beside the transpose takes 8.3 ms with a p99 of 
 
 **1 of the 14 targets of `accept wide` is shown to hold.** The set, of two runs each on d0901e4a, was stopped after 690 s, when only the sweeps had ended.
 In its first sweep, Shoal and MPICH each gave no answer once in 120 s, and some of Shoal's small calls took milliseconds. We blame the host, but that build could also [deadlock](transposes.md).
-The last four rows are from [an earlier build](swap-buffers.md#against-the-targets), without MPICH on UCX. [The plot](../bench/tuned.svg) is drawn from [these times](tuned.json).
+The last four rows are from [an earlier build](swap-buffers.md#against-the-targets), without MPICH on UCX. The plot of that day was drawn from [these times](tuned.json).
 
 | Run | Target | Before | Geometric mean | Least | Where |
 |---|--:|--:|--:|--:|---|

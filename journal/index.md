@@ -180,6 +180,7 @@
 - [baseline](baseline.md): the first commit that did the main job.
 - [speed](speed.md): the bars against the peers, and what the promises cost.
 - [bars](bars.md): every speed target, in two rounds; most are missed.
+- [final-figures](final-figures.md): every bar on the final code, as held or missed, beside the release and the baseline.
 - [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
 - [bench](bench.md): rival algorithms take turns within one job.
 - [cost-of-the-mends](cost-of-the-mends.md): the main job before and after the bugs were mended.
