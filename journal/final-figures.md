@@ -81,7 +81,7 @@ da8c0db lacks calls that `fields` and `uneven` need, and was left out of the lon
 
 - **Faster,** with ranges apart: data with land (a leg 1.69 for 1.42, columns 1.77 for 1.03), halos of several fields (3.0 for 0.8), halos on a dense node (0.97 for 0.29). Neighbourhood calls have 1.44 for 0.82, with ranges that touch.
 - **Slower,** with ranges apart: a flood of short blocking sends takes 8.8 ms for 3.4, which is [the price of the batches' rule](batches.md#the-price). It is why the uneven exchanges' means fell.
-- **Perhaps slower:** the leg with priorities took 3 to 11% longer in each of the three rounds, and the p99 of a step beside a direct transpose was twice as long in both quiet ones. Neither was traced.
+- **Perhaps slower:** the leg with priorities took 3 to 11% longer in each of the three rounds, and the p99 of a step beside a direct transpose was 1.8 times as long in both quiet ones. Neither was traced.
 - **No change** in the other legs on data that does not compress, in the pencils, or in `kept`. So the work since the release has not made the main job faster on one quiet machine, unless its data compresses.
 
 ## Beyond one machine
