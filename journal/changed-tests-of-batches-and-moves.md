@@ -30,6 +30,6 @@ No seed or time limit of a fault test was eased. [Earlier changes](changed-tests
 |---|---|
 | The check of a payload | No frame is exempt. A simulated program changes a pending buffer by `Port::spoil`, which checks the payload first, and then holds a guarded one to its new contents. A test makes any other change, and expects the complaint |
 | The oracle's gap | The seed's history is written out, so no change of the protocols can hide it again. The seed itself must still pass |
-| Compression | It stays off by default in the suite, whose patterns would shrink fifty times and load no link. Two more tests have it on: with a pause, and with messages, datatypes and windows |
+| Compression | The jobs of `passes_on` have the default again. Others keep it off, since their patterns would shrink fifty times and load no link. Two more tests force it on: with a pause, and with messages, datatypes and windows |
 | A set-up that fills halos | Its old faults are back. It must end on the right result after exactly one rehearsal, with no warning, as the plain model must. **That found [a wrong answer](bugs/commit-at-the-top-hid-a-lost-record.md)** |
 | Long hops, and blocking floods | Not restored. The product changed on purpose, so the old demands are false of it. Each test keeps its limit where the old behaviour remains |
