@@ -91,3 +91,18 @@ Two fresh sets of machines, and draft builds. The fifth set ran 63481701's code 
 | Its step alone, ms | 44, 31, 38, 32 | 44, 42, 37, 34 | 31, 29, 32, 28 | 45, 36, 40, 27 |
 
 By medians the timed round takes the leg from 0.84 to 0.96 of Intel MPI's speed, and was quicker in all four pairs. That is 1.17 of MPICH's.
+
+## At 71ee9c5e: 0.75 on a seventh set
+
+A release build, on machines whose steps took half as long again for every library.
+
+| A leg, s | Shoal | Intel MPI | MPICH |
+|---|---|---|---|
+| Free links | 7.49, 4.95, 5.83, 5.28 | 4.60, 3.76, 3.53, 4.72 | 4.43, 4.42, 4.38, 5.41 |
+| Its step alone, ms | 60, 46, 58, 45 | 46, 40, 47, 51 | 44, 41, 40, 48 |
+| Links of 20 Mbit/s | 12.2, 12.4, 9.7 | 37.7, 33.4, and one whose job was cut off at 70 s | 20.2, 20.3, 19.5 |
+
+**On slow links the aim of 1.5 holds:** 1.65 times MPICH's speed, by medians. Intel MPI was slower there than at the first finding, where its leg took 14 s, and so was MPICH, which once took 11.4 s. That is not explained.
+
+**With free links the aim of 1.0 is missed:** 0.75 here, and 0.96 on the sixth set. One code had 0.90 and 0.66 on two sets, so this shows neither a gain nor a loss since ef8402ef.
+Shoal's step beside the transpose is about the peers', and most of the loss is in the step alone. Its cause on these machines is still only partly known.
