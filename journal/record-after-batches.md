@@ -50,7 +50,7 @@ Counts are the record's checks and jobs, unless another source is named.
 | Agreements return within 30 s | promises.md 4 | held | 18,430 in 40. The history's slowest took 24.4 s |
 | Nobody healthy is left out, not even by an outage | promises.md 4 | held | 51 in 19, and 4 in 4 |
 | Status 0 means that the job has finished | promises.md 4 | held | 273 in 40 |
-| A job that has finished has status 0 | exit-status.md | **broke** | It held in 381 checks. But [a drained node that freezes](../tests/known/frozen_drained_node_fails_a_finished_job) gives 137, with right results. It does so at 63481701 too. Not mended |
+| A job that has finished has status 0, also without its reserve | design/moves.md | **broke** | It held in 381 checks. But [a drained node that freezes](../tests/known/frozen_drained_node_fails_a_finished_job) gives 137, with right results. It does so at 63481701 too. Not mended |
 | The default handler ends the job with one report, and nothing is left | promises.md 4 | held | Three seeds of the audit and a probe. Leftovers were looked for in all 40 |
 | Strangers change nothing | promises.md 5 | held | Only two seeds of the audit |
 | Synced data is in the file, and a left-out rank does not spoil it | promises.md 6 | held | 2,261 in 21, and 125 in 21 |
@@ -70,3 +70,9 @@ Counts are the record's checks and jobs, unless another source is named.
 - **The drain that failed** is the status 137 above.
 
 The testbed's poor networks, which take up to 2,048 ranks, were not run for this record. A larger sample of the audit was stopped to make room for the tests, and gave no result.
+
+## Again at 118f3009
+
+Three small changes of the library followed: to the keepers' gather, to the watch on freed arrays, and to the datagrams' cipher. These parts were repeated on that release install, on three cores, and **all held**:
+8 scenarios of the history with 146,331 calls, 5 jobs of the record's program, 6 drains with a killed node or rack, and the 13 probes that are not about deadlocks. Those include the restart, the Fortran example and the resumed jobs.
+The rest was not repeated. A first try ran on a half-copied install, in which no program could be linked.
