@@ -75,7 +75,7 @@ da8c0db lacks calls that `fields` and `uneven` need, and was left out of the lon
 | On 6x4 direct | 1.1 | held | 1.31 (1.29 to 1.33) | 1.33 (1.30 to 1.36) |  |
 | On 1x24 | 1.45 | held | 1.55 (1.50 to 1.69) | 1.60 (1.38 to 1.90) |  |
 
-**Not run:** the Intel MPI Benchmarks, for lack of time.
+**No result** from the Intel MPI Benchmarks. One run of `imb`, on a busy host, had not ended after 320 s and was cut off. It usually takes four minutes, and prints only at its end, so which library was slow is not known.
 
 ## Beside the release
 
@@ -89,7 +89,7 @@ da8c0db lacks calls that `fields` and `uneven` need, and was left out of the lon
 | Bar | Figure | Verdict |
 |---|---|---|
 | 64 real machines, free links: 1.0 | 0.75, and 0.96 for ef8402ef on another set ([measured](beside-peers-on-real-machines.md)) | **missed** |
-| The same, slow links: 1.5 | 2.9 for 63481701 ([measured](beside-peers-on-real-machines.md), with any later run) | held by that commit |
+| The same, slow links: 1.5 | 1.65 (measured) | held |
 | 1,600 steps a second at 512x64 with priorities, and the link 85% full | 1,503 and 84% ([simulated](bands.md)) | **missed** |
 | Without priorities, and 80% | 1,210 and 86% (simulated) | **missed**; the link's share held |
 | At full size: errors within 10 s | 7.9 s ([measured](full-size-restart.md)) | held |
