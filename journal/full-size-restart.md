@@ -53,7 +53,7 @@ One more launch never started its ranks, just after the flood below. That was no
 | A machine sent, Mbit/s | 2 | 10 | 165 | 715 |
 
 A step alone took 1.1 s, and 2.5 s at worst. Its last rank waited 59 ms, and was always on one of six machines. 63481701 sent about as fast, on the first set of machines.
-**An earlier build [took 94 s](real-machines.md) for such a transpose,** with bare steps, on 51 other machines. The two were never run on the same ones, so a loss since then cannot be ruled out.
+**An earlier build [took 94 s](../bench/README.md) for such a transpose,** with bare steps, on 51 other machines. The two were never run on the same ones, so a loss since then cannot be ruled out.
 
 - **The last were last because their hosts took half of their cores.** The two worst machines were idle for 8% of the leg, and the average one for 26%. Credit ties the rest to them.
 - **The failure was a false alarm.** One machine's watcher got no core for 4.7 s. Of 489 links that then seemed stuck, 482 were that machine's, and the job ended for a broken one. No result was wrong.
