@@ -76,3 +76,5 @@ The testbed's poor networks, which take up to 2,048 ranks, were not run for this
 Three small changes of the library followed: to the keepers' gather, to the watch on freed arrays, and to the datagrams' cipher. These parts were repeated on that release install, on three cores, and **all held**:
 8 scenarios of the history with 146,331 calls, 5 jobs of the record's program, 6 drains with a killed node or rack, and the 13 probes that are not about deadlocks. Those include the restart, the Fortran example and the resumed jobs.
 The rest was not repeated. A first try ran on a half-copied install, in which no program could be linked.
+
+The testbed's poor networks were then run once on that install, on a quiet machine, and **6 of 6 held** (emulated). Among them were a transpose and a rebuild on 128x16, and a tenth of the packets lost on 200x2.
