@@ -34,6 +34,14 @@ def all_lines() -> list[list[float]]:
             # All that is left is what a plain sum would lose.
             rest = exact(terms)
             lines += [terms + [0.0], terms + [-rest if math.isfinite(rest) else 0]]
+    # A rank with over a thousand widely spread terms adds them in bins, which equal terms overflow.
+    odd = [0.0, -0.0, LEAST, -3 * LEAST, 2.0**-1022, MOST, -MOST]
+    for common in MOST, -MOST, 2 * half - 2, 2.0**-1022 - LEAST:
+        terms = [math.ldexp(chance.uniform(-1, 1), chance.randint(-1074, 1024)) for _ in range(1500)] + odd * 20
+        terms += [common] * 9000
+        chance.shuffle(terms)
+        lines += [terms + [-term for term in sorted(terms)] + [LEAST]]
+    lines += [lines[-1] + [-INF], [math.nan] + lines[-1], [term for term in lines[-2] if abs(term) < 1e300][:9000]]
     return [[float(term) for term in line] for line in lines]
 
 

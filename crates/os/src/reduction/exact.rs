@@ -14,6 +14,9 @@
 //! ```
 //!
 //! That takes four vector operations for each level. Two levels hold a block whose values differ by a factor of up to 2^50.
+//!
+//! A block that is spread too widely for five levels goes into *bins* (after Neal, "Fast exact summation using small and large
+//! superaccumulators", 2015): a word for each sign and exponent, to which a value's 53 bits are added without a shift.
 
 use std::hint::black_box;
 
@@ -39,47 +42,70 @@ const LEVELLED_EXPONENTS: std::ops::RangeInclusive<usize> = 120..=2040;
 /// So many blocks can be added before a word could overflow.
 const BLOCKS_BETWEEN_CARRIES: usize = 1 << 20;
 
+/// One for each value of a double's sign and exponent.
+type Bins = [u64; 2 * (SPECIAL_EXPONENT + 1)];
+
 /// A sum that has not been rounded.
 pub struct ExactSum {
     words: [i64; DIGITS + 3],
+}
+
+fn empty_bins() -> Box<Bins> {
+    vec![0; size_of::<Bins>() / size_of::<u64>()].try_into().expect("it has that length")
 }
 
 impl ExactSum {
     /// Of the doubles in a region, which need not be aligned or contiguous.
     pub fn of(terms: &Region) -> Self {
         let (mut sum, mut block, _mode) = (Self { words: [0; _] }, [0.0; BLOCK], mode::Standard::enter());
+        let mut bins = None;
         for (number, offset) in (1_usize..).zip((0..terms.len()).step_by(size_of::<[f64; BLOCK]>())) {
             let values = &mut block[..BLOCK.min((terms.len() - offset) / size_of::<f64>())];
             // SAFETY: any bytes are doubles.
             terms.read(offset, unsafe {
                 std::slice::from_raw_parts_mut(values.as_mut_ptr().cast(), size_of_val(values))
             });
-            sum.add_block(values);
+            sum.add_block(values, &mut bins);
             if number.is_multiple_of(BLOCKS_BETWEEN_CARRIES) {
                 sum.carry();
             }
+        }
+        for (bin, &units) in
+            bins.as_deref().map_or(&[][..], |it| it).iter().enumerate().filter(|it| *it.1 != 0)
+        {
+            sum.add_from_bin(bin, units as u32, 0);
+            sum.add_from_bin(bin, (units >> 32) as u32, 32);
         }
         // This holds the arithmetic before the caller's mode comes back.
         black_box(sum)
     }
 
-    fn add_block(&mut self, values: &[f64]) {
+    fn add_block(&mut self, values: &[f64], bins: &mut Option<Box<Bins>>) {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
+        if is_x86_feature_detected!("avx512f") {
             // SAFETY: the processor has the instructions.
-            return unsafe { self.add_with_avx2(values) };
+            return unsafe { self.add_with_avx512(values, bins) };
+        } else if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has the instructions.
+            return unsafe { self.add_with_avx2(values, bins) };
         }
-        self.add_by_levels(values)
+        self.add_by_spread(values, bins)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx512f")]
+    fn add_with_avx512(&mut self, values: &[f64], bins: &mut Option<Box<Bins>>) {
+        self.add_by_spread(values, bins)
     }
 
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "avx2")]
-    fn add_with_avx2(&mut self, values: &[f64]) {
-        self.add_by_levels(values)
+    fn add_with_avx2(&mut self, values: &[f64], bins: &mut Option<Box<Bins>>) {
+        self.add_by_spread(values, bins)
     }
 
     #[inline(always)]
-    fn add_by_levels(&mut self, values: &[f64]) {
+    fn add_by_spread(&mut self, values: &[f64], bins: &mut Option<Box<Bins>>) {
         // Taking 1 makes zero the greatest, so that it does not count as the least.
         let high_half = |bits: u64| (bits >> 32) as u32;
         let (least, most) =
@@ -97,6 +123,14 @@ impl ExactSum {
             3 if may_level => self.add_levels::<3>(values, most),
             4 if may_level => self.add_levels::<4>(values, most),
             5 if may_level => self.add_levels::<5>(values, most),
+            _ if values.len() == BLOCK && most != SPECIAL_EXPONENT => {
+                self.add_to_bins(
+                    values.try_into().expect("it is whole"),
+                    bins.get_or_insert_with(empty_bins),
+                );
+                self.take_back_leading_ones(values);
+            }
+            // Clearing the bins would take longer than adding a few values.
             _ => values.iter().for_each(|&value| self.add_one(value)),
         }
     }
@@ -120,6 +154,40 @@ impl ExactSum {
             let units = total.wrapping_sub(shifter.to_bits().wrapping_mul(values.len() as u64));
             self.add_shifted(units as i64, exponent - 1);
         }
+    }
+
+    /// It gives every value a leading 1.
+    #[inline(never)]
+    fn add_to_bins(&mut self, values: &[f64; BLOCK], bins: &mut Bins) {
+        let mut add = |value: &f64| {
+            let (bin, units) = ((value.to_bits() >> FRACTION_BITS) as usize, value.to_bits() & FRACTION);
+            let (total, has_overflowed) = bins[bin].overflowing_add(units | 1 << FRACTION_BITS);
+            bins[bin] = total;
+            if has_overflowed {
+                self.add_overflow(bin);
+            }
+        };
+        values.as_chunks::<8>().0.iter().for_each(|eight| eight.iter().for_each(&mut add));
+    }
+
+    /// Zeros and subnormal numbers have none.
+    #[inline(always)]
+    fn take_back_leading_ones(&mut self, values: &[f64]) {
+        let excess = |bits: u64| if bits & !SIGN <= FRACTION { bits as i64 >> 63 | 1 } else { 0 };
+        let total = values.iter().fold(0_i64, |total, it| total.wrapping_add(excess(it.to_bits())));
+        self.add_shifted(-total, FRACTION_BITS);
+    }
+
+    #[cold]
+    fn add_overflow(&mut self, bin: usize) {
+        self.add_from_bin(bin, 1, 64);
+    }
+
+    /// Adds `units * 2^shift` of a bin's least bit.
+    #[inline]
+    fn add_from_bin(&mut self, bin: usize, units: u32, shift: usize) {
+        let units = if bin > SPECIAL_EXPONENT { -i64::from(units) } else { units.into() };
+        self.add_shifted(units, (bin & SPECIAL_EXPONENT).max(1) - 1 + shift);
     }
 
     #[inline]
