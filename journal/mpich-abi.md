@@ -33,7 +33,7 @@ never calls `MPIX_Comm_revoke`: its source turns ULFM off for MPICH. The mechani
 
 Of 102 cases of the C tests, built with MPICH's header, 99 passed at the first run. One passes MPICH's handles on purpose. Two ran out of their 40 s on busy cores. One of these takes
 a huge array of requests one by one, and the adapter translates the whole array in each call.
-mpi4py's tests found one gap, `MPIX_C_FLOAT16`, which is now `MPI_REAL2`.
+mpi4py's tests found one gap, `MPIX_C_FLOAT16`, which became `MPI_REAL2`, [wrongly](#the-two-wheels).
 
 Through `shoal mpich`, on the layout `2,1` of one machine, conda-forge's h5py 3.16 and PETSc 3.25, with hypre and MUMPS, gave right results. A paused node was an error after 7.2 and 7.3 s.
 A program built with MPICH 5.0.1's own `mpif.h` ran, and a C++ error handler could throw through the adapter.
@@ -52,10 +52,30 @@ So the aim is missed for short messages. The last row flatters it, since callgri
 The adapter's own code takes about 1,600 instructions: 77 for each send or receive, and 970 for the wait, which fills, compares and translates eight requests and eight statuses. That is the place to begin.
 Times for two ranks, at a load of 440 on 32 cores, were too noisy to judge. The best of five runs took 1.95 and 2.07 us for 8 bytes, and 10.3 and 10.5 us for 16 KiB.
 
+### A second try
+
+The arrays now say in their type whether they are read, so a wait no longer compares whole statuses. Only datatypes dodge the five pairs, and a rank or tag that is not negative passes by one branch.
+The adapter's own instructions fell from about 1,600 to 1,160: 62 for a send or receive, and 650 for the wait. That is still 18% of an exchange.
+
+Separate jobs differed by more than the effect. So one process timed batches of 100 exchanges in turn, through the adapter and straight into `libmpi_abi.so.1`. These are the medians of 101 ratios, in three alternating runs on a busy machine:
+
+| More time, in % | 8 bytes, before | After | 1 KiB, before | After | 16 KiB, before | After |
+|---|---|---|---|---|---|---|
+| 1x2 | 21, 18, 11 | 11, 11, 10 | 16, 8, 6 | 8, 5, 7 | 6, 3, 3 | 3, 3, 2 |
+| 1x8 | 9, 7, 17 | 7, 6, 12 | 8, 9, 4 | 4, 6, 4 | 0, 2, 1 | 0, 2, -1 |
+| 2x4, emulated | 0, 1, 1 | 2, 1, 1 | 3, -1, -3 | 1, 0, 2 | 0, -3, 1 | 1, 1, 0 |
+
+So the aim holds between nodes and at 16 KiB, and is missed for short messages inside a node, by about 0.15 us an exchange. Translating nine calls cannot fit in the 300 instructions that 5% would allow.
+Only entry points that take MPICH's handles inside the library itself would do, which is the first option above.
+
 ## valgrind
 
-A release build is [not clean](trial-of-sites.md#valgrind).
+See [valgrind](valgrind.md).
 
-## Not yet shown
+## The two wheels
 
-The two wheels together, with no switch. `tests/run prebuilt` tries that, and has not been run. mpi4py's wheel has run only through `shoal mpich`.
+The first run of `tests/run prebuilt` passed 1,733 of mpi4py's tests and failed 16,585 tests and subtests, from two causes.
+
+- **`MPIX_C_FLOAT16` shared `MPI_REAL2`'s handle**, so `MPI_Type_get_contents` gave back the latter. The wheel was built with an MPICH that has no `MPI_REAL2`, and could not read any datatype that had a float of 16 bits.
+  Preferring the other name would only have moved the fault. It now has a handle of its own, in a number that the standard ABI leaves unused.
+- **The two excuses for the wheel had never applied.** They asked for the vendor, which mpi4py reads from the library's version. They now go by the name of the module that was loaded.

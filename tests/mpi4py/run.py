@@ -28,8 +28,8 @@ def read_excuses():
     """Lines of `PATTERN` for tests that are left out, and of `skipped: PATTERN` for mpi4py's own reasons to skip."""
     lines = pathlib.Path(__file__).with_name("excused.txt").read_text().splitlines()
     lines = [line for line in lines if line and not line.startswith("#")]
-    # The binary wheel takes any library for the one that it was built with.
-    lines = [line.removeprefix("wheel: ") if MPI.get_vendor()[0] == "MPICH" else line for line in lines]
+    # The binary wheel has a module for each ABI, with that in its name.
+    lines = [line.removeprefix("wheel: ") if pathlib.Path(MPI.__file__).name.startswith("MPI.mpich.") else line for line in lines]
     skips = [line.removeprefix("skipped: ") for line in lines if line.startswith("skipped: ")]
     return [line for line in lines if not line.startswith("skipped: ")], skips
 

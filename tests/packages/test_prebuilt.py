@@ -26,7 +26,8 @@ class Prebuilt(unittest.TestCase):
     def test_the_two_wheels_need_no_compiler_and_no_switch(self) -> None:
         wheels = f"'{ROOT}'/build/packages/*-manylinux_*.whl mpi4py==4.1.2 numpy"
         self.shell(f"python3 -m venv python; python/bin/pip install --only-binary :all: {wheels}")
-        run = ". python/bin/activate; shoal run --layout"
+        # Only the environment's own commands are on the path.
+        run = "PATH=$PWD/python/bin shoal run --layout"
         tests = f"python '{ROOT}/tests/mpi4py/run.py' '{ROOT}'/build/python/mpi4py-*/"
         self.assertIn(" 0 failed", self.shell(f"{run} 2,1 -- {tests}"))
         ring = f"{run} 3x2 --spares 2 {{}} -- python python/share/doc/shoal/examples/python/ring.py"

@@ -44,6 +44,13 @@ static void constants(void) {
     CHECK(!memcmp(contents + 5, ways, sizeof ways) && !memcmp(contents + 7, blocks, sizeof blocks), "the distributions");
     CHECK(contents[11] == MPI_ORDER_FORTRAN && part == MPI_INT, "the order is %d", contents[11]);
 
+    MPI_Datatype halves[] = {MPIX_C_FLOAT16, MPI_REAL2};
+    for (int each = 0; each < 2; each++) {
+        MPI_Type_dup(halves[each], &array);
+        MPI_Type_get_contents(array, 0, 0, 1, NULL, NULL, &part);
+        CHECK(part == halves[each], "%#x came back as %#x", halves[each], part);
+    }
+
     MPI_Status status = {.MPI_ERROR = 1234};
     MPI_Count bytes;
     MPI_Recv(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD, &status);

@@ -43,8 +43,8 @@ pub fn set_name(object: impl Annotated, name: Text) -> Result {
 /// A predefined handle, even a null one, is called what the header calls it.
 pub fn get_name<H: Annotated>(object: H, name: Text, length: &Cell<c_int>) -> Result {
     let given = if object == H::NULL { None } else { lock(&object.annotations()?.name).clone() };
-    let predefined =
-        || HANDLE_NAMES.iter().find(|(bits, _)| *bits == object.bits()).map_or("", |found| found.1);
+    let names = || HANDLE_NAMES.iter().chain(&[(crate::datatype::FLOAT16, "MPIX_C_FLOAT16")]);
+    let predefined = || names().find(|(bits, _)| *bits == object.bits()).map_or("", |found| found.1);
     let text = given.unwrap_or_else(|| predefined().into());
     length.set(name.store(&text, MAX_OBJECT_NAME as usize)? as c_int);
     Ok(())

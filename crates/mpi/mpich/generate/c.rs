@@ -10,7 +10,7 @@ const BY_HAND: [&str; 3] = ["Abi_get_version", "Get_processor_name", "Status_get
 
 /// Datatypes that MPICH has names for, and the standard ABI has not.
 const BEYOND_THE_TABLE: &str =
-    "pub const LB: Handle = 0x204; pub const UB: Handle = 0x205; pub const MPIX_C_FLOAT16: Handle = REAL2;";
+    "pub const LB: Handle = 0x204; pub const UB: Handle = 0x205; pub const MPIX_C_FLOAT16: Handle = 0x24a;";
 
 /// Shoal's library as this one sees it. The two have the same names, so its functions are found through a table.
 pub fn standard_abi(table: &Table) -> String {
@@ -148,7 +148,8 @@ fn translate(
         Shape::Scalar => format!("let mut {name}_ = Place::<{family}>::{start}({place});"),
         Shape::Array(length) => {
             format!(
-                "let mut {name}_ = Places::<{family}>::new({place}); {name}_.{start}({});",
+                "let mut {name}_ = Places::<{family}, {}>::new({place}); {name}_.fill({});",
+                kind.direction != Direction::Out,
                 array_length(signature, name, length)
             )
         }

@@ -1,10 +1,8 @@
 //! Translated copies of what a call is given a pointer to. A null pointer stays null, for Shoal to refuse or ignore.
 
+use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 
-use smallvec::SmallVec;
-
-use crate::array;
 use crate::value::Value;
 
 /// An array of up to this many is translated on the stack: the requests of a halo with 26 neighbours, each way.
@@ -44,48 +42,58 @@ impl<V: Value> Place<V> {
     }
 }
 
-pub struct Places<V: Value> {
+/// `IS_READ` says whether the call reads the array, or only writes it.
+pub struct Places<V: Value, const IS_READ: bool> {
     theirs: *mut V::Theirs,
-    ours: SmallVec<[V::Ours; SHORT_ARRAY]>,
-    was_read: bool,
+    length: usize,
+    short: [MaybeUninit<V::Ours>; SHORT_ARRAY],
+    long: Vec<V::Ours>,
 }
 
-impl<V: Value> Places<V> {
+impl<V: Value, const IS_READ: bool> Places<V, IS_READ> {
     #[inline(always)]
     pub fn new(theirs: *mut V::Theirs) -> Self {
-        Self { theirs, ours: SmallVec::new(), was_read: false }
+        Self { theirs, length: 0, short: [const { MaybeUninit::uninit() }; _], long: Vec::new() }
     }
 
-    /// This and the next fill it where it lies, since it is too large to move.
+    /// Fills it where it lies, since it is too large to move.
     #[inline(always)]
-    pub fn unwritten(&mut self, length: i64) {
-        if !self.theirs.is_null() {
-            self.ours.resize(length.max(0) as usize, V::UNWRITTEN);
+    pub unsafe fn fill(&mut self, length: i64) {
+        self.length = if self.theirs.is_null() { 0 } else { length.max(0) as usize };
+        if self.length > SHORT_ARRAY {
+            self.long = Vec::with_capacity(self.length);
+        }
+        let ours = self.as_ptr();
+        for index in 0..self.length {
+            // SAFETY: the caller's contract, and the copy has room for so many.
+            unsafe { ours.add(index).write(self.given(index)) }
         }
     }
 
     #[inline(always)]
-    pub unsafe fn read(&mut self, length: i64) {
-        if !self.theirs.is_null() {
-            // SAFETY: the caller's contract.
-            self.ours.extend(unsafe { array(self.theirs, length) }.iter().map(|&it| V::inward(it)));
-            self.was_read = true;
-        }
+    unsafe fn given(&self, index: usize) -> V::Ours {
+        // SAFETY: the caller's contract.
+        if IS_READ { V::inward(unsafe { *self.theirs.add(index) }) } else { V::UNWRITTEN }
     }
 
     #[inline(always)]
     pub fn as_ptr(&mut self) -> *mut V::Ours {
-        if self.theirs.is_null() { null_mut() } else { self.ours.as_mut_ptr() }
+        match self.length {
+            _ if self.theirs.is_null() => null_mut(),
+            ..=SHORT_ARRAY => self.short.as_mut_ptr().cast(),
+            _ => self.long.as_mut_ptr(),
+        }
     }
 
     #[inline(always)]
-    pub unsafe fn store(&self) {
-        for (index, &ours) in self.ours.iter().enumerate() {
-            // SAFETY: the caller's contract.
+    pub unsafe fn store(&mut self) {
+        let all = self.as_ptr();
+        for index in 0..self.length {
+            // SAFETY: the caller's contract, and `fill` has written so many.
             unsafe {
-                let place = self.theirs.add(index);
-                if ours != if self.was_read { V::inward(*place) } else { V::UNWRITTEN } {
-                    V::store(ours, place);
+                let ours = *all.add(index);
+                if if IS_READ { ours != self.given(index) } else { V::may_be_written(&ours) } {
+                    V::store(ours, self.theirs.add(index));
                 }
             }
         }

@@ -78,6 +78,12 @@ impl Value for Status {
         Theirs { low_bytes, high_bytes: high_bytes << 1 | cancelled, source, tag, error: 0 }
     }
 
+    /// `store` finds out for itself.
+    #[inline(always)]
+    fn may_be_written(_: &Self) -> bool {
+        true
+    }
+
     #[inline(always)]
     unsafe fn store(ours: Self, place: *mut Theirs) {
         // SAFETY: the caller's contract. The error is the last of the five.

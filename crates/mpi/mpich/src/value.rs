@@ -16,6 +16,12 @@ pub trait Value {
     fn inward(theirs: Self::Theirs) -> Self::Ours;
     fn outward(ours: Self::Ours) -> Self::Theirs;
 
+    /// Whether an output that began as [`Self::UNWRITTEN`] is to be given to [`Self::store`].
+    #[inline(always)]
+    fn may_be_written(ours: &Self::Ours) -> bool {
+        *ours != Self::UNWRITTEN
+    }
+
     #[inline(always)]
     unsafe fn store(ours: Self::Ours, place: *mut Self::Theirs) {
         // SAFETY: the caller's contract.
@@ -25,12 +31,14 @@ pub trait Value {
 
 /// Shoal's own handles are positive, as are most of MPICH's predefined ones. So the program gets them with this bit set.
 const MADE: c_int = c_int::MIN;
-/// Five predefined datatypes have that bit too, from this one on. The five of Shoal's that would look like them take
+/// Five predefined datatypes have that bit too, from this one on. The five datatypes of Shoal's that would look like them take
 /// the numbers from [`MADE`] on, which no handle has otherwise.
 const FIRST_PAIR: c_int = 0x8c00_0000_u32 as c_int;
 const PAIRS: u32 = 5;
 /// What is passed on for a number that means nothing to MPICH, but might to Shoal. It is no handle, rank, tag or constant.
 const INVALID: c_int = -99;
+/// A kind with up to so many predefined handles is quicker without a table.
+const COMPARED_HANDLES: usize = 3;
 
 #[inline(always)]
 fn is_among_pairs(value: c_int, first: c_int) -> bool {
@@ -38,14 +46,14 @@ fn is_among_pairs(value: c_int, first: c_int) -> bool {
 }
 
 #[inline(always)]
-fn made_inward(theirs: c_int) -> Handle {
-    (if is_among_pairs(theirs, MADE) { theirs | FIRST_PAIR } else { theirs } & !MADE) as Handle
+fn made_inward(theirs: c_int, is_datatype: bool) -> Handle {
+    (if is_datatype && is_among_pairs(theirs, MADE) { theirs | FIRST_PAIR } else { theirs } & !MADE) as Handle
 }
 
 #[inline(always)]
-fn made_outward(ours: Handle) -> c_int {
+fn made_outward(ours: Handle, is_datatype: bool) -> c_int {
     let theirs = ours as c_int | MADE;
-    if is_among_pairs(theirs, FIRST_PAIR) { theirs & !FIRST_PAIR | MADE } else { theirs }
+    if is_datatype && is_among_pairs(theirs, FIRST_PAIR) { theirs & !FIRST_PAIR | MADE } else { theirs }
 }
 
 /// Predefined handles of one kind differ in their low bytes, but for null handles and pairs, which the two highest bits set apart.
@@ -70,8 +78,22 @@ fn theirs_for<Ours: Copy + PartialEq>(pairs: &[(c_int, Ours)], ours: Ours) -> Op
 }
 
 #[inline(always)]
-fn ours_for(pairs: &[(c_int, c_int)], theirs: c_int) -> Option<c_int> {
+fn ours_for<Ours: Copy>(pairs: &[(c_int, Ours)], theirs: c_int) -> Option<Ours> {
     pairs.iter().find(|it| it.0 == theirs).map(|it| it.1)
+}
+
+/// Any value above this, such as a rank or a tag, is the same on both sides.
+const fn highest(pairs: &[(c_int, c_int)]) -> c_int {
+    let [(theirs, ours), rest @ ..] = pairs else { return c_int::MIN };
+    let (first, rest) = (if *theirs > *ours { *theirs } else { *ours }, highest(rest));
+    if first > rest { first } else { rest }
+}
+
+/// Has the compiler branch round the work, and not do it for every value.
+#[cold]
+#[inline]
+fn rarely(work: impl FnOnce() -> c_int) -> c_int {
+    work()
 }
 
 macro_rules! family {
@@ -108,13 +130,20 @@ macro_rules! handles {
         family!($name: c_int => Handle = Handle::MAX;
             |theirs| {
                 static PREDEFINED: [(c_int, u16); 256] = by_place(&$pairs);
-                if theirs < 0 && !(stringify!($name) == "Datatype" && is_among_pairs(theirs, FIRST_PAIR)) {
-                    return made_inward(theirs);
+                let is_datatype = stringify!($name) == "Datatype";
+                if theirs < 0 && !(is_datatype && is_among_pairs(theirs, FIRST_PAIR)) {
+                    return made_inward(theirs, is_datatype);
+                }
+                if $pairs.len() <= COMPARED_HANDLES {
+                    return ours_for(&$pairs, theirs).unwrap_or(0);
                 }
                 let (known, ours) = PREDEFINED[place_of(theirs)];
                 if known == theirs { ours.into() } else { 0 }
             };
-            |ours| if ours >= FIRST_MADE { made_outward(ours) } else { theirs_for(&$pairs, ours).unwrap_or($pairs[0].0) });
+            |ours| match ours {
+                FIRST_MADE.. => made_outward(ours, stringify!($name) == "Datatype"),
+                _ => theirs_for(&$pairs, ours).unwrap_or($pairs[0].0),
+            });
     };
 }
 
@@ -123,18 +152,21 @@ macro_rules! values {
     (Key $pairs:tt) => {
         family!(Key: c_int => c_int = c_int::MIN;
             |theirs| match theirs {
-                ..0 => made_inward(theirs) as c_int,
+                ..0 => made_inward(theirs, false) as c_int,
                 _ => ours_for(&$pairs, theirs).or(ours_for(&$pairs, theirs - 1)).unwrap_or(c::KEYVAL_INVALID),
             };
-            |ours| theirs_for(&$pairs, ours).unwrap_or(made_outward(ours as Handle)));
+            |ours| theirs_for(&$pairs, ours).unwrap_or(made_outward(ours as Handle, false)));
     };
     (Code $pairs:tt) => {
         const CLASSES: &[(c_int, c_int)] = &$pairs;
     };
     ($name:ident $pairs:tt) => {
         family!($name: c_int => c_int = c_int::MIN;
-            |theirs| ours_for(&$pairs, theirs).unwrap_or(theirs_for(&$pairs, theirs).map_or(theirs, |_| INVALID));
-            |ours| theirs_for(&$pairs, ours).unwrap_or(ours));
+            |theirs| match theirs {
+                _ if theirs > const { highest(&$pairs) } => theirs,
+                _ => rarely(|| ours_for(&$pairs, theirs).unwrap_or(theirs_for(&$pairs, theirs).map_or(theirs, |_| INVALID))),
+            };
+            |ours| if ours > const { highest(&$pairs) } { ours } else { rarely(|| theirs_for(&$pairs, ours).unwrap_or(ours)) });
     };
 }
 
@@ -167,6 +199,7 @@ fn class_pairs() -> impl Iterator<Item = (c_int, c_int)> + Clone {
 }
 
 #[cold]
+#[inline(never)]
 fn translate_code(
     code: c_int,
     turn: fn((c_int, c_int)) -> (c_int, c_int),

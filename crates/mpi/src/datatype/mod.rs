@@ -15,6 +15,7 @@ use shoal::datatype::Typemap;
 use shoal_os::{Element, Region};
 
 use self::contents::Contents;
+pub use self::named::FLOAT16;
 use self::named::Named;
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};

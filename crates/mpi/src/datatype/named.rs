@@ -19,6 +19,8 @@ const _: () = assert!(size_of::<std::ffi::c_long>() == 8, "the sizes below are t
 
 /// MPI-1's markers, which only Fortran still names. The ABI leaves these two numbers unused.
 const MARKERS: [usize; 2] = [0x204, 0x205];
+/// MPICH's `MPIX_C_FLOAT16`, in a number that the ABI leaves unused. A program that knows only it or `MPI_REAL2` must not get the other back.
+pub const FLOAT16: usize = 0x24a;
 /// The ABI's range for named datatypes, from `MPI_DATATYPE_NULL` on.
 const HANDLES: usize = 0x100;
 
@@ -86,6 +88,7 @@ pub fn get(datatype: Datatype) -> Option<Named> {
         _2INTEGER => Named::Pair(INTEGER, INTEGER, IntInt),
         _2REAL => Named::Pair(REAL, REAL, FloatFloat),
         _2DOUBLE_PRECISION => Named::Pair(DOUBLE_PRECISION, DOUBLE_PRECISION, DoubleDouble),
+        _ if datatype.bits() == FLOAT16 => opaque(1, 2),
         _ => Named::Marker { upper: MARKERS.iter().position(|&bits| datatype.bits() == bits)? == 1 },
     })
 }
@@ -206,7 +209,7 @@ mod tests {
     #[test]
     fn every_type_has_the_size_that_its_kernels_step_by() {
         let types: Vec<Type> = handles().flat_map(super::super::get).collect();
-        assert_eq!(types.len(), 70 + MARKERS.len());
+        assert_eq!(types.len(), 70 + [FLOAT16].len() + MARKERS.len());
         for Type { size_bytes, element, .. } in types {
             let operators = Operation::ALL.iter().filter_map(|&operation| Operator::new(operation, element?));
             operators.for_each(|operator| assert_eq!(operator.element_bytes(), size_bytes, "{element:?}"));
