@@ -123,6 +123,7 @@
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
+- [valgrind](valgrind.md): why a MAC looked unset, and what else memcheck found in real programs.
 - [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.

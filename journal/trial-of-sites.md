@@ -46,7 +46,7 @@ A halo of 20 steps in a release build gave right results and no invalid read or 
 | Any, with `--leak-check=full` | 73,728 bytes definitely lost in two blocks, and up to 14 small ones possibly lost | Both are allocated once, as the library loads and in `MPI_Init` |
 
 **An attempt on the MAC that failed.** We guessed at unused bits in the key's table, and declared the key initialised by a client request. A draft build was then free of that report, but a release build was not, so the request is gone again.
-The next guess is a vector register that the cipher's assembly cancels against itself, which memcheck cannot see through. Declaring each MAC initialised would hide that, and was not tried. It is [a known issue](../tests/known/memcheck_reports_a_datagrams_mac).
+The next guess is a vector register that the cipher's assembly cancels against itself, which memcheck cannot see through. Declaring each MAC initialised would hide that, and was not tried. That guess [proved right](valgrind.md).
 
 ## Changed tests
 

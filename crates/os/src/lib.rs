@@ -27,6 +27,7 @@ mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
+pub mod memcheck;
 pub mod pmix;
 pub mod private_socket;
 pub mod process;

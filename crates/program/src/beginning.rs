@@ -89,8 +89,11 @@ pub fn environment() -> io::Result<Vec<(OsString, OsString)>> {
 /// Runs the same executable, even if its file has been replaced, with the same arguments, directory, limits and processors.
 pub fn command() -> Command {
     const OWN: &str = "/proc/self/exe";
+    // Under valgrind or QEMU, opening that gives the program, and any other use of it gives the tool.
+    let opened = fs::File::open(OWN).and_then(|it| it.metadata()).map(|it| (it.dev(), it.ino()));
+    let own = opened.ok().or_else(|| identity(OWN));
     // The second gives the child the name `exe`.
-    let path = env::current_exe().ok().filter(|path| identity(path) == identity(OWN));
+    let path = env::current_exe().ok().filter(|path| identity(path) == own);
     let mut command = Command::new(path.unwrap_or_else(|| OWN.into()));
     if let [name, rest @ ..] = BEGINNING.loaders_arguments.as_deref().unwrap_or(arguments::original()) {
         command.arg0(name).args(rest);

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_os::Region;
+use shoal_os::memcheck::unreported;
 
 use crate::interception::{Arguments, Import, imports, intercept, release};
 
@@ -19,7 +20,9 @@ pub fn is_mapped(region: &Region) -> bool {
     let span = region.span();
     let start = span.start - span.start % rustix::param::page_size();
     // SAFETY: with this flag the kernel only looks the range up.
-    span.is_empty() || unsafe { libc::msync(start as *mut _, span.end - start, libc::MS_ASYNC) } == 0
+    let look_up = || unsafe { libc::msync(start as *mut _, span.end - start, libc::MS_ASYNC) };
+    // memcheck takes that for a read of whole pages. `mincore` would take time for each page.
+    span.is_empty() || unreported(look_up) == 0
 }
 
 /// True if `malloc` hands out some of the region, which proves it. False proves nothing, since the block may have a new owner.

@@ -346,14 +346,18 @@ impl Body {
     }
 
     fn handles(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        if kind.shape == Shape::Scalar {
-            self.before += &format!("let mut {name}_c = [handle::widen(read({name}))];");
-        } else {
-            let length = array_length(procedure, name, kind.shape);
-            self.before += &format!("let mut {name}_c = handle::widen_all({name}.cast(), {length});");
-        }
+        let length = || array_length(procedure, name, kind.shape);
+        // An output is not read, since it is usually unset.
+        let given = match (kind.shape, kind.direction) {
+            (Shape::Scalar, Direction::Out) => "[handle::UNWRITTEN]".to_owned(),
+            (Shape::Scalar, _) => format!("[handle::widen(read({name}))]"),
+            (_, Direction::Out) => format!("handle::unwritten({})", length()),
+            _ => format!("handle::widen_all({name}.cast(), {})", length()),
+        };
+        self.before += &format!("let mut {name}_c = {given};");
         if kind.direction != Direction::In {
-            self.after += &format!("handle::narrow_all(&{name}_c, {name}.cast());");
+            let store = if kind.direction == Direction::Out { "narrow_written" } else { "narrow_all" };
+            self.after += &format!("handle::{store}(&{name}_c, {name}.cast());");
         }
         if kind.is_indirect() { format!("{name}_c.as_mut_ptr()") } else { format!("{name}_c[0]") }
     }

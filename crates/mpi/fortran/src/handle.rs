@@ -85,6 +85,21 @@ pub unsafe fn narrow_all(handles: &[Handle], places: *mut c_int) {
     }
 }
 
+/// No handle is this, so it shows that a call has left an output alone.
+pub const UNWRITTEN: Handle = 0;
+
+pub fn unwritten(length: i64) -> Vec<Handle> {
+    vec![UNWRITTEN; length.max(0) as usize]
+}
+
+/// Stores the outputs that a call has written.
+pub unsafe fn narrow_written(handles: &[Handle], places: *mut c_int) {
+    for (index, &handle) in handles.iter().enumerate().filter(|it| *it.1 != UNWRITTEN) {
+        // SAFETY: the caller's contract.
+        unsafe { places.add(index).write(handle as c_int) }
+    }
+}
+
 /// How many ranks an all-to-all exchanges with.
 pub fn peers(comm: c_int) -> i64 {
     let (comm, mut is_inter, mut size) = (widen(comm), 0, 0);

@@ -101,10 +101,10 @@ pub fn refuse_old_bottom(address: Ref, first_offset: impl FnOnce() -> Option<isi
 }
 
 fn is_mapped(address: usize) -> bool {
-    // SAFETY: with this flag the kernel only looks whether the page exists.
+    // SAFETY: the kernel only looks the page up, and writes one byte.
     unsafe {
         let page = address - address % libc::sysconf(libc::_SC_PAGESIZE) as usize;
-        libc::msync(ptr::without_provenance_mut(page), 1, libc::MS_ASYNC) == 0
+        libc::mincore(ptr::without_provenance_mut(page), 1, &mut 0) == 0
     }
 }
 

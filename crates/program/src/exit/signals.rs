@@ -8,6 +8,7 @@ use std::{mem, ptr, thread};
 
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 use shoal_os::elf::Listing;
+use shoal_os::memcheck::lasting_bytes;
 
 use super::activity::Activity;
 use super::disguise::__sigaction;
@@ -75,8 +76,8 @@ fn provide_signal_stack() {
         let mut stack: libc::stack_t = mem::zeroed();
         libc::sigaltstack(ptr::null(), &mut stack);
         if stack.ss_flags == libc::SS_DISABLE {
-            let memory = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
-            stack = libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
+            let memory = lasting_bytes(SIGNAL_STACK_BYTES);
+            stack = libc::stack_t { ss_sp: memory.cast(), ss_flags: 0, ss_size: SIGNAL_STACK_BYTES };
             libc::sigaltstack(&stack, ptr::null_mut());
         }
     }

@@ -5,6 +5,8 @@ use std::ffi::{c_int, c_void};
 use std::iter;
 use std::ops::Range;
 
+use shoal_os::memcheck::lasting_bytes;
+
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::attempt;
 use super::halt::Descriptors;
@@ -52,7 +54,7 @@ pub fn buffer_stdout_by_lines() {
         let is_unbuffered = __fbufsize(stdout) == 1;
         if !is_unbuffered {
             // Without a new buffer, glibc would go on filling one that is already in use.
-            libc::setvbuf(stdout, libc::malloc(bytes).cast(), libc::_IOLBF, bytes);
+            libc::setvbuf(stdout, lasting_bytes(bytes).cast(), libc::_IOLBF, bytes);
         }
     }
 }

@@ -11,6 +11,7 @@
 use std::io;
 
 use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, Tag, UnboundKey};
+use shoal_os::memcheck::clear_scratch_vectors;
 use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -81,6 +82,7 @@ impl Cipher {
         let (head, body) = Head::mut_from_prefix(datagram).expect("there is room for it");
         self.counter = self.counter.wrapping_add(1);
         let nonce = Nonce { sender: self.me.to_le_bytes(), counter: self.counter.to_le_bytes() };
+        clear_scratch_vectors();
         let tag = self.key.seal_in_place_separate_tag(nonce.for_cipher(), Aad::from(connection), body);
         let mac = *tag.expect("a datagram is short").as_ref().first_chunk().expect("a tag is a MAC's size");
         *head = Head { job_tag: self.job_tag, nonce, mac };
@@ -113,6 +115,7 @@ impl Cipher {
     pub fn decrypt<'a>(&self, connection: &MacTag, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (head, body) = Head::mut_from_prefix(datagram).ok()?;
         let (nonce, tag) = (head.nonce.for_cipher(), Tag::from(head.mac));
+        clear_scratch_vectors();
         Some(self.key.open_in_place_separate_tag(nonce, Aad::from(connection), tag, body, 0..).ok()?)
     }
 }
