@@ -33,7 +33,7 @@ As mpiexec or mpirun, it also takes these, with one dash or two:
   : PROGRAM ...         Another program, with its own -n, -wdir, -env and -x, whose ranks come next
 These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -envall, -genvall, -envlist, -genvlist,
 -rank-by slot, -disable-auto-cleanup, -with-ft. Other values of -rank-by, -mca, -launcher and -prefix are ignored with a warning.
--iface sets SHOAL_ADDRESS, and MPIEXEC_TIMEOUT stands in for --timeout.
+-iface sets SHOAL_ADDRESS, and MPIEXEC_TIMEOUT or I_MPI_JOB_TIMEOUT stands in for --timeout.
 In an allocation of several nodes, it has Slurm, PBS or LSF start the ranks. In one of another batch system, it refuses to
 start several ranks. With `-host localhost` or --machines it does neither.";
 
@@ -345,14 +345,13 @@ impl Translation {
             crate::parse([command].into_iter().chain(&self.options).cloned().collect())?;
         setup.is_host_chosen = !self.hosts.0.is_empty();
         // As for MPICH, a number below 1 sets no limit.
-        let limit = env::var("MPIEXEC_TIMEOUT").unwrap_or_default();
-        if setup.timeout.is_none()
-            && !limit.trim().is_empty()
-            && !limit.trim().parse::<i64>().is_ok_and(|it| it < 1)
-        {
-            setup.timeout = Some(
-                run::timeout(limit.trim()).map_err(|why| anyhow!("MPIEXEC_TIMEOUT is `{limit}`: {why}"))?,
-            );
+        for name in ["MPIEXEC_TIMEOUT", "I_MPI_JOB_TIMEOUT"] {
+            let limit = env::var(name).unwrap_or_default();
+            let is_none = limit.trim().is_empty() || limit.trim().parse::<i64>().is_ok_and(|it| it < 1);
+            if setup.timeout.is_none() && !is_none {
+                setup.timeout =
+                    Some(run::timeout(limit.trim()).map_err(|why| anyhow!("{name} is `{limit}`: {why}"))?);
+            }
         }
         Ok(setup)
     }

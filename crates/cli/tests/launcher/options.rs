@@ -345,3 +345,8 @@ fn mpichs_variable_sets_a_timeout() {
     with("soon", "-n 1 true").assert_one_line(2, "MPIEXEC_TIMEOUT");
     assert_eq!(with("-1", "-n 1 true").status, 0);
 }
+
+#[test]
+fn so_does_intels() {
+    run(mpiexec("-n 2 sleep 1000", "").env("I_MPI_JOB_TIMEOUT", "1")).assert_one_line(110, "--timeout");
+}
