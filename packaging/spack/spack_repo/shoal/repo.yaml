@@ -1,2 +1,3 @@
 repo:
   namespace: shoal
+  api: v2.0
