@@ -68,8 +68,13 @@ Tried with flang 19: a stripped program, a driver in C, and Fortran in a shared 
 
 Each `free` of the program's own code gains a call and a look at a thread's variable, and each nonblocking call of the modules takes a lock. Neither was timed.
 In 374 cells of the matrix with flang 19, one for each form in `mpif.h` and in `use mpi`, with a receive or a persistent send, 256 were right and 111 refused, and 6 did not compile.
-One was wrong: an `associate` name for a vector subscript, whose copy lives on while the array changes. That is so without MPI too.
+One was wrong: an `associate` name for a vector subscript, whose copy lives on while the array changes. That is so without MPI too, and with gfortran: the language makes such a name a value, and [this program](../tests/docs/without_mpi/associate_vector.f90) shows it. The library sends what the name holds.
 Nothing is freed under a request if the copy is on the stack, or if the call is blocking or only takes an address. Those are still not promised.
+
+## A whole model
+
+`tests/run other-compilers` builds `examples/fortran/waves.f90` with flang 19, by `mpifort` and by CMake. On 3x2 both have gfortran's digest, also after a node is killed.
+The example itself does not compile there, since it protects arrays without a count, so the trial adds the counts. Following an array needs its descriptor to stay in place, which standard Fortran does not promise.
 
 ## Not tried
 

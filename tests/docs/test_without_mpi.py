@@ -20,6 +20,7 @@ WRONG_ANYWHERE = {
     "wrong_kind.f90": "F F",
     "kept_section.f90": "a copy",
     "kept_vector.f90": "a copy 0 0 0",
+    "associate_vector.f90": "1 3",
     "stolen_descriptor.c": "the pipe got: line",
 }
 LOSE_THEIR_LOG = "abort.f90", "starved_writer.c", "interrupted_stream.c"
