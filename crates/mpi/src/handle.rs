@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering};
 
 use shoal_os::BiasedMutex;
 
@@ -58,6 +58,8 @@ pub struct Table<H, T> {
     class: c_int,
     /// Chunk `k` holds the indices from `2^k` up to `2^(k + 1)`.
     chunks: [OnceLock<Box<[Slot<T>]>>; HANDLE_INDEX_BITS as usize],
+    /// Where each chunk starts, once it has been made. A look-up then needs neither its state nor its length.
+    starts: [AtomicPtr<Slot<T>>; HANDLE_INDEX_BITS as usize],
     vacancies: BiasedMutex<Vacancies>,
     handles: PhantomData<H>,
 }
@@ -81,7 +83,8 @@ impl<H: Handle, T> Table<H, T> {
     pub const fn new(class: c_int) -> Self {
         let vacancies =
             BiasedMutex::new(Vacancies { freed: Vec::new(), resting: VecDeque::new(), highest_index: 0 });
-        Self { class, chunks: [const { OnceLock::new() }; _], vacancies, handles: PhantomData }
+        let starts = [const { AtomicPtr::new(std::ptr::null_mut()) }; _];
+        Self { class, chunks: [const { OnceLock::new() }; _], starts, vacancies, handles: PhantomData }
     }
 
     /// Makes inserting and removing cheap for this thread.
@@ -188,11 +191,31 @@ impl<H: Handle, T> Table<H, T> {
     #[inline(always)]
     fn slot(&self, handle: H) -> Option<&Slot<T>> {
         let handle = u32::try_from(handle.bits()).ok()?;
-        let index = handle & INDEX_MASK;
-        let chunk = self.chunks[index.checked_ilog2()? as usize].get()?;
-        let slot = chunk.get(index as usize ^ chunk.len())?;
+        let slot = self.slot_at(handle & INDEX_MASK)?;
         // Acquire: pairs with the release in `insert`.
         (slot.handle.load(Ordering::Acquire) == handle).then_some(slot)
+    }
+
+    /// `None` if its chunk has not been made.
+    #[inline(always)]
+    fn slot_at(&self, index: u32) -> Option<&Slot<T>> {
+        let number = index.checked_ilog2()?;
+        // Acquire: pairs with the release in `make_slot`.
+        let start = self.starts[number as usize].load(Ordering::Acquire);
+        // SAFETY: the index is one of its chunk's, and that stays where it is for as long as the table lasts.
+        (!start.is_null()).then(|| unsafe { &*start.add((index ^ 1 << number) as usize) })
+    }
+
+    #[cold]
+    fn make_slot(&self, index: u32) -> &Slot<T> {
+        let (number, vacant) = (index.ilog2() as usize, |_| Slot {
+            handle: AtomicU32::new(VACANT),
+            object: UnsafeCell::new(None),
+        });
+        let chunk = self.chunks[number].get_or_init(|| (0..1 << number).map(vacant).collect());
+        // Release: pairs with the acquire in `slot_at`.
+        self.starts[number].store(chunk.as_ptr().cast_mut(), Ordering::Release);
+        &chunk[index as usize ^ chunk.len()]
     }
 }
 
@@ -207,10 +230,7 @@ impl<H: Handle, T> Vacancy<'_, H, T> {
     #[inline(always)]
     pub fn fill(self, object: T) -> H {
         let index = self.handle & INDEX_MASK;
-        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
-        let chunk = self.table.chunks[index.ilog2() as usize]
-            .get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
-        let slot = &chunk[index as usize ^ chunk.len()];
+        let slot = self.table.slot_at(index).unwrap_or_else(|| self.table.make_slot(index));
         // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
         unsafe { slot.object.get().write(Some(object)) };
         // Release: pairs with the acquire in `slot`.

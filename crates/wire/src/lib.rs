@@ -25,7 +25,7 @@ pub use failure::{Cause, Failure};
 pub use frame::{CollFrame, FaultFrame, Frame, FromReceiver, FromSender, HEADER_BYTES, Header, RmaFrame};
 pub use ids::{CommId, Process, digest_words};
 pub use message::{Buffer, BufferGuard, Envelope};
-pub use peer_map::PeerMap;
+pub use peer_map::{PeerMap, cache_place};
 pub use range_set::RangeSet;
 pub use signature::{Purpose, Signature, hash};
 pub use tags::{

@@ -11,13 +11,20 @@ use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES, RECENT_ENTRIES};
 /// No rank or process has such a key.
 const NONE_RECENT: [(u32, u32); RECENT_ENTRIES] = [(u32::MAX, 0); _];
 
+/// Which of `places` a key has in a small cache. Neighbours in a grid get different ones, even if its width is a power of two.
+#[inline(always)]
+pub fn cache_place(key: u32, places: usize) -> usize {
+    const GOLDEN: u32 = 0x9e37_79b9;
+    ((u64::from(key.wrapping_mul(GOLDEN)) * places as u64) >> u32::BITS) as usize
+}
+
 /// Values by rank or process. Those changed lately are *open*, and a hash away. When there are too many, all are packed
 /// into pages of neighbours, where a small number takes one byte, and a repeated value one bit.
 pub struct PeerMap<T> {
     /// Where each open value is in `open`. With the values in the map, every frame would pay for the slow `entry`.
     places: FxHashMap<u32, u32>,
     open: Vec<T>,
-    /// Some of those places with their keys, by the key's low bits. A process with a few peers never hashes.
+    /// Some of those places with their keys, by the key's [`cache_place`]. A process with a few peers never hashes.
     recent: [(u32, u32); RECENT_ENTRIES],
     /// Each page has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
     packed: FxHashMap<u32, Box<[u8]>>,
@@ -38,13 +45,19 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> PeerMap<T> {
     /// The value of `key`. Until it is changed, that is the default.
     #[inline(always)]
     pub fn get(&self, key: usize) -> T {
+        let (recent_key, place) = self.recent[cache_place(key as u32, RECENT_ENTRIES)];
+        if recent_key == key as u32 { self.open[place as usize] } else { self.get_by_hash(key) }
+    }
+
+    #[inline(never)]
+    fn get_by_hash(&self, key: usize) -> T {
         self.place(key).map_or_else(|| self.look_up(key), |place| self.open[place])
     }
 
     /// The value of `key`, to be changed.
     #[inline(always)]
     pub fn entry(&mut self, key: usize) -> &mut T {
-        let (recent_key, place) = self.recent[key % RECENT_ENTRIES];
+        let (recent_key, place) = self.recent[cache_place(key as u32, RECENT_ENTRIES)];
         let place = if recent_key == key as u32 { place as usize } else { self.make_recent(key) };
         &mut self.open[place]
     }
@@ -63,7 +76,7 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> PeerMap<T> {
     #[inline(never)]
     fn make_recent(&mut self, key: usize) -> usize {
         let place = self.place(key).unwrap_or_else(|| self.open_value(key));
-        self.recent[key % RECENT_ENTRIES] = (key as u32, place as u32);
+        self.recent[cache_place(key as u32, RECENT_ENTRIES)] = (key as u32, place as u32);
         place
     }
 
@@ -154,6 +167,17 @@ mod tests {
         let values = std::array::from_fn(|index| if index * index % 7 < 2 { 5u64 } else { 6 });
         let page = pack(&values);
         assert!(page.len() == 18 && unpack::<u64>(&page).eq(values));
+    }
+
+    #[test]
+    fn the_neighbours_in_a_grid_do_not_displace_each_other() {
+        for (width, rank) in
+            [32, 64, 128, 256, 512].into_iter().flat_map(|it| (it..9 * it).map(move |rank| (it, rank)))
+        {
+            let mut places = [rank - width, rank - 1, rank + 1, rank + width].map(|key| cache_place(key, 32));
+            places.sort_unstable();
+            assert!(places.is_sorted_by(|a, b| a < b), "rank {rank} in rows of {width}");
+        }
     }
 
     #[test]

@@ -99,9 +99,10 @@ impl Requests {
     #[inline(always)]
     pub fn open(&mut self, comm: CommId, remote: bool) -> Request {
         let serial = self.next_serial;
-        self.next_serial += 1;
-        self.pending += 1;
-        self.pending_remote += usize::from(remote);
+        // Counts of 64 bits last for centuries, and a check would make each increment five instructions.
+        self.next_serial = serial.wrapping_add(1);
+        self.pending = self.pending.wrapping_add(1);
+        self.pending_remote = self.pending_remote.wrapping_add(remote.into());
         let index = self.vacancies.pop().unwrap_or_else(|| self.add_slot());
         let slot = &mut self.slots[index];
         (slot.serial, slot.comm, slot.remote, slot.detached, slot.is_collateral, slot.waiter) =
@@ -139,7 +140,7 @@ impl Requests {
         let slot = &mut self.slots[request.index];
         debug_assert!(slot.serial == request.serial && slot.result.is_none(), "a request ends once");
         self.pending -= 1;
-        self.ended += 1;
+        self.ended = self.ended.wrapping_add(1);
         self.pending_remote -= usize::from(slot.remote);
         if let Some(waiter) = slot.waiter {
             self.woken.push_back(waiter as usize);
@@ -282,11 +283,16 @@ impl Requests {
 
     #[inline(always)]
     pub fn take_success(&mut self, request: Request) -> Option<Envelope> {
-        // Such a result has nothing to drop.
-        match *std::mem::ManuallyDrop::new(self.take(request)) {
-            Some(Ok(Outcome::Received(envelope))) => Some(envelope),
+        let slot = self.slots.get_mut(request.index).filter(|slot| slot.serial == request.serial)?;
+        let envelope = match *slot.result.as_ref()? {
+            Ok(Outcome::Received(Envelope { source, tag, bytes })) => Some(Envelope { source, tag, bytes }),
             _ => None,
-        }
+        };
+        // Such a result has nothing to drop.
+        std::mem::forget(slot.result.take());
+        slot.serial = VACANT;
+        self.vacancies.push(request.index);
+        envelope
     }
 
     pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {

@@ -5,26 +5,26 @@ use std::ops::Index;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
-use shoal_wire::CommId;
+use shoal_wire::{CommId, cache_place};
 
-/// How many keys can be remembered. It is a prime, so that neighbours in a grid seldom displace each other.
-const HINTS: usize = 13;
+/// How many keys can be remembered.
+const HINTS: usize = 16;
 
 pub(crate) trait Key: Copy + Eq + Hash {
-    fn low_bits(self) -> u16;
+    fn low_bits(self) -> u32;
 }
 
 impl Key for Rank {
     #[inline(always)]
-    fn low_bits(self) -> u16 {
-        self as u16
+    fn low_bits(self) -> u32 {
+        self as u32
     }
 }
 
 impl Key for CommId {
     #[inline(always)]
-    fn low_bits(self) -> u16 {
-        self.to_bits() as u16
+    fn low_bits(self) -> u32 {
+        self.to_bits() as u32
     }
 }
 
@@ -130,7 +130,7 @@ impl<K: Key, V> SlabMap<K, V> {
 
 #[inline(always)]
 fn hint_of(key: impl Key) -> usize {
-    usize::from(key.low_bits() % HINTS as u16)
+    cache_place(key.low_bits(), HINTS)
 }
 
 impl<K: Key, V> Index<&K> for SlabMap<K, V> {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use shoal_plan::Rank;
-use shoal_wire::{Buffer, BufferGuard, Cause, Envelope, Fabric, Failure, Tag};
+use shoal_plan::{Lane, Rank};
+use shoal_wire::{At, Buffer, BufferGuard, Cause, Envelope, Fabric, Failure, Header, Tag};
 
-use super::Comm;
+use super::{Comm, CommState};
 use crate::base::limits::{FAR_EAGER_BYTES, POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::base::{Error, Request};
-use crate::p2p::{Claim, Pattern, SendMode, guard_of};
+use crate::p2p::{Claim, Credit, Pattern, SendMode, guard_of};
 use crate::worker::{Guarding, PeerTable, Worker};
 
 /// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
@@ -58,6 +58,53 @@ impl<F: Fabric> Comm<F> {
                 if is_remote || data.bytes >= RIDDEN_BYTES { self.incoming.take_owed_credit(to) } else { 0 }
             },
         )
+    }
+
+    /// Copies the message of an eager frame straight into its receive. `None` if the frame has to be
+    /// [delivered](Self::deliver) instead. Otherwise it says whether the communicator may have new work.
+    #[inline(always)]
+    pub fn try_take(
+        &mut self,
+        worker: &mut Worker<F>,
+        (from, lane): (Rank, Lane),
+        header: &Header,
+        payload: At<F::Region>,
+    ) -> Option<bool> {
+        let (number, tag, ridden_bytes) = header.as_eager()?;
+        if self.state == CommState::Retired
+            || self.error_state.comm_error.is_some_and(|it| self.ends_messages(it))
+        {
+            return None;
+        }
+        let (me, envelope) = (self.peer_table.rank, Envelope { source: from, tag, bytes: header.length() });
+        let credit = self.peer_table.admit_if(
+            (from, lane),
+            header,
+            #[inline(always)]
+            || self.incoming.take_directly(worker, me, (number, envelope), payload),
+        )?;
+        let has_more_to_do = ridden_bytes > 0 || credit == Credit::InUse;
+        if has_more_to_do {
+            self.settle_credit(worker, (from, envelope.bytes), ridden_bytes, credit);
+        }
+        Some(has_more_to_do)
+    }
+
+    /// Takes the credit that has ridden on such a message, and frees the message's own.
+    #[inline(never)]
+    fn settle_credit(
+        &mut self,
+        worker: &mut Worker<F>,
+        message @ (from, _): (Rank, usize),
+        ridden_bytes: usize,
+        credit: Credit,
+    ) {
+        if ridden_bytes > 0 {
+            self.outgoing.add_credit(worker, &mut self.peer_table, from, ridden_bytes);
+        }
+        if credit == Credit::InUse {
+            self.incoming.free_credit_of(worker, &mut self.peer_table, message);
+        }
     }
 
     /// Starts a send. Also returns whether the message is held for lack of credit.

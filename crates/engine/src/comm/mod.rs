@@ -104,7 +104,7 @@ pub(crate) struct Comm<F: Fabric> {
 }
 
 #[inline(never)]
-fn out_of_line<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn out_of_line<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
@@ -270,25 +270,8 @@ impl<F: Fabric> Comm<F> {
     /// Handles a frame, and returns whether it was a message that no receive waited for.
     ///
     /// The compiler makes a copy of the handling for eager messages, with all that they do not need left out.
-    #[inline(always)]
+    #[inline(never)]
     pub fn deliver(
-        &mut self,
-        worker: &mut Worker<F>,
-        from: Rank,
-        lane: Lane,
-        header: &Header,
-        payload: At<F::Region>,
-        landing: Landing,
-    ) -> bool {
-        if header.is_eager() {
-            self.handle(worker, from, lane, header, payload, landing)
-        } else {
-            out_of_line(move || self.handle(worker, from, lane, header, payload, landing))
-        }
-    }
-
-    #[inline(always)]
-    fn handle(
         &mut self,
         worker: &mut Worker<F>,
         from: Rank,

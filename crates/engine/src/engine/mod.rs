@@ -51,7 +51,7 @@ pub use self::unmatched::{NearMiss, Unmatched};
 use crate::base::limits::STARTING_PASSES;
 use crate::base::{Error, Group, JobConfig, Outcome, Request, SlabMap, Unattended};
 use crate::coll::Invocation;
-use crate::comm::{ActiveComms, Comm, PendingCreate};
+use crate::comm::{ActiveComms, Comm, PendingCreate, out_of_line};
 use crate::p2p::{Claim, Pattern, SendMode};
 use crate::worker::{AsyncEvent, Guarding, Observation, Worker};
 
@@ -400,17 +400,8 @@ impl<F: Fabric> Engine<F> {
         if found.may_just_post() {
             return found.just_post(&mut self.worker, pattern, buffer);
         }
-        self.match_or_post(comm, (source, tag), buffer)
-    }
-
-    #[inline(never)]
-    fn match_or_post(
-        &mut self,
-        comm: CommId,
-        (source, tag): (Option<Rank>, Option<Tag>),
-        buffer: Buffer<F::Region>,
-    ) -> Request {
-        self.with_comm(comm, |comm, worker| comm.receive(worker, Pattern { source, tag }, buffer))
+        // A closure has its own copy of the buffer. As an argument, that would be kept in memory on the way above too.
+        out_of_line(move || self.with_comm(comm, |comm, worker| comm.receive(worker, pattern, buffer)))
     }
 
     /// The message that a receive would get now, if any.

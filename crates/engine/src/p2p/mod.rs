@@ -28,7 +28,7 @@ use shoal_wire::{Tag, channel_tag, create_tag};
 
 pub(crate) use self::buffer_guard::{guard_of, guard_of_parts};
 pub use self::receive::Claim;
-pub(crate) use self::receive::{Incoming, Pattern};
+pub(crate) use self::receive::{Credit, Incoming, Pattern};
 pub(crate) use self::send::Outgoing;
 use crate::base::limits::{ALLOWANCE_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES, UNEXPECTED_BYTES};
 use crate::worker::footprint;

@@ -245,14 +245,17 @@ impl PeerTable {
         let sequence = channel.sent[lane as usize];
         channel.sent[lane as usize] = sequence.wrapping_add(1);
         channel.has_had_messages |= frame.is_point_to_point();
-        self.posted_frames += u64::from(frame.is_point_to_point());
+        self.posted_frames = self.posted_frames.wrapping_add(frame.is_point_to_point().into());
         let mut header = Header::new(self.id, frame, bytes, sequence);
         header.payload_checksum = checksum.unwrap_or(0);
         if to == self.rank {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if bytes > 0 && checksum.is_none() && self.may_change_under(frame) && worker.is_remote(process) {
+        if !worker.is_remote(process) {
+            return worker.fabric.send(process, lane, &header, payload);
+        }
+        if bytes > 0 && checksum.is_none() && self.may_change_under(frame) {
             return worker.send_snapshot(process, lane, header, payload, bytes);
         }
         worker.send_frame(process, lane, header, payload, lifetime);
@@ -267,6 +270,24 @@ impl PeerTable {
             Frame::Sender(_) => true,
             Frame::Coll(_) | Frame::Receiver(_) | Frame::Rma(_) | Frame::Fault(_) => false,
         }
+    }
+
+    /// Lets a point-to-point frame in if it is the next of an unbroken channel, and `take` then gives something.
+    #[inline(always)]
+    pub fn admit_if<T>(
+        &mut self,
+        (from, lane): (Rank, Lane),
+        header: &Header,
+        take: impl FnOnce() -> Option<T>,
+    ) -> Option<T> {
+        let Channel { received, is_broken: false, .. } = self.channels.entry(from).as_mut()? else {
+            return None;
+        };
+        let sequence = &mut received[lane as usize];
+        let taken = (header.sequence == *sequence).then(take)??;
+        *sequence = sequence.wrapping_add(1);
+        self.taken_frames = self.taken_frames.wrapping_add(1);
+        Some(taken)
     }
 
     /// Lets a frame in. `Ok(None)` if the channel is broken already. Channels lose nothing, so an error is a bug or

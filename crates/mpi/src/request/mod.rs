@@ -287,15 +287,6 @@ pub fn finish(request: &Cell<Request>, result: &raw::Result<Outcome>, status: St
     continuation.report(&comm, result, status).map_err(|error| error.on(Arc::clone(&comm)))
 }
 
-/// [Finishes](finish) a receive that has succeeded.
-#[inline(always)]
-fn finish_received(request: &Cell<Request>, envelope: Envelope, status: StatusOut) -> Result {
-    let Some((comm, _)) = remove_once(request) else {
-        return finish_special(request, &Ok(Outcome::Received(envelope)), status);
-    };
-    Continuation::Receive.follow(&comm, &Outcome::Received(envelope), status)
-}
-
 /// Takes a request out of the table, unless it is of a special kind.
 #[inline(always)]
 fn remove_once(request: &Cell<Request>) -> Option<(Cow<'static, Arc<Communicator>>, Continuation)> {

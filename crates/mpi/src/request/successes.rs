@@ -6,12 +6,14 @@
 use std::cell::Cell;
 
 use arrayvec::ArrayVec;
+use shoal::Envelope;
 use shoal::raw::{self, Outcome, WATCHED_REQUESTS};
 
 use super::completion::Batch;
 use super::{Continuation, DONE, REQUESTS};
 use crate::abi::*;
 use crate::error::Result;
+use crate::resilient::restores;
 
 #[inline(always)]
 pub fn waitall(job: &raw::Job, requests: &[Cell<Request>], statuses: &[Cell<Status>]) -> Option<Result> {
@@ -28,27 +30,38 @@ pub fn waitall(job: &raw::Job, requests: &[Cell<Request>], statuses: &[Cell<Stat
     }
     let (mut batch, mut envelopes) = (Batch::new(statuses), envelopes.iter());
     for (index, request) in requests.iter().enumerate() {
-        if let Some(status) = statuses.get(index) {
-            status.set(Status::EMPTY);
+        let mut report = Status::EMPTY;
+        if is_tabled(request.get()) {
+            let envelope = envelopes.next().and_then(Option::as_ref);
+            let Some((comm, &envelope)) = envelope.and_then(|it| Some((super::remove_once(request)?.0, it)))
+            else {
+                finish_other(request, envelope, (index, statuses), &mut batch);
+                continue;
+            };
+            restores::note_message(&comm, envelope.source);
+            report = Status::of(&comm, envelope);
         }
-        if !is_tabled(request.get()) {
-            request.set(REQUEST_NULL);
-        } else if let Some(&Some(envelope)) = envelopes.next() {
-            batch.record(
-                index,
-                #[inline(always)]
-                |status| super::finish_received(request, envelope, status),
-            );
-        } else {
-            finish_other(request, index, &mut batch);
+        request.set(REQUEST_NULL);
+        if let Some(status) = statuses.get(index) {
+            status.set(report);
         }
     }
     Some(batch.result())
 }
 
+/// Finishes anything but a receive that is made once.
 #[inline(never)]
-fn finish_other(request: &Cell<Request>, index: usize, batch: &mut Batch) {
-    batch.record(index, |status| super::finish(request, &Ok(Outcome::Done), status));
+fn finish_other(
+    request: &Cell<Request>,
+    envelope: Option<&Envelope>,
+    (index, statuses): (usize, &[Cell<Status>]),
+    batch: &mut Batch,
+) {
+    if let Some(status) = statuses.get(index) {
+        status.set(Status::EMPTY);
+    }
+    let outcome = envelope.map_or(Outcome::Done, |&envelope| Outcome::Received(envelope));
+    batch.record(index, |status| super::finish(request, &Ok(outcome), status));
 }
 
 #[inline(always)]

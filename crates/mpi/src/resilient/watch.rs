@@ -41,7 +41,11 @@ fn is_in_parallel_region() -> bool {
 /// Starts a request of the program's.
 #[inline(always)]
 pub fn start(comm: &raw::Comm, action: impl Act) -> raw::Request {
-    if shoal_checkpoint::is_watching() { start_watched(comm, action.into()) } else { comm.start(action) }
+    if !shoal_checkpoint::is_watching() {
+        return comm.start(action);
+    }
+    // Taken apart, or the request would pass through memory on the way above too.
+    start_watched(comm, action.into()).started().map_or(raw::Request::DONE, raw::Request::from)
 }
 
 #[cold]

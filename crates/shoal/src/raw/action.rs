@@ -311,6 +311,13 @@ fn start_intercomm_coll(
     engine.cross(comm, intercomm_coll, [input, output].map(whole), operator, guarding)
 }
 
+impl From<shoal_engine::Request> for Request {
+    #[inline(always)]
+    fn from(started: shoal_engine::Request) -> Self {
+        Self(Some(started))
+    }
+}
+
 impl Request {
     /// A request that was done as soon as it started, with no more to say. Its result need not be taken.
     pub const DONE: Self = Self(None);

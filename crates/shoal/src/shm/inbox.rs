@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use shoal_os::Region;
-use shoal_wire::{At, Event, Header, Process};
+use shoal_wire::{At, Event, Process};
 
 use super::LANES;
 use super::limits::LINE_BYTES;
@@ -23,15 +23,15 @@ impl Pieces {
     fn join(
         &mut self,
         origin: usize,
-        header: &Header,
+        whole_bytes: usize,
         At(ring, offset): At<Region>,
         piece: Range<usize>,
     ) -> Option<Region> {
         if piece.start == 0 {
-            self.0.insert(origin, Region::zeroed(header.length()));
+            self.0.insert(origin, Region::zeroed(whole_bytes));
         }
         ring.copy_to(offset, &self.0[&origin], piece.start, piece.len());
-        (piece.end == header.length()).then(|| self.0.remove(&origin))?
+        (piece.end == whole_bytes).then(|| self.0.remove(&origin))?
     }
 }
 
@@ -78,9 +78,12 @@ impl Inbox {
                     (self.reader.memory().clone(), offset)
                 }
                 Place::InRing { offset, start, bytes } => {
-                    let Some(whole) =
-                        pieces.join(origin, &header, At(self.reader.memory(), offset), start..start + bytes)
-                    else {
+                    let Some(whole) = pieces.join(
+                        origin,
+                        header.length(),
+                        At(self.reader.memory(), offset),
+                        start..start + bytes,
+                    ) else {
                         release(self);
                         continue;
                     };

@@ -237,8 +237,10 @@ impl Node {
     #[inline(always)]
     pub fn send(&mut self, to: Local, lane: Lane, header: &Header, payload: At<Region>) {
         let (node_memory, index) = (&self.node_memory, ring_index(to, lane));
-        let outbox = self.outboxes[index]
-            .get_or_insert_with(|| Outbox::open(node_memory, to, ring_index(self.me, lane)));
+        let outbox = match &mut self.outboxes[index] {
+            Some(outbox) => outbox,
+            none => none.insert(Outbox::open(node_memory, to, ring_index(self.me, lane))),
+        };
         if !outbox.push(node_memory, &mut self.pool, header, payload) {
             self.enqueue(index, header, payload);
         }

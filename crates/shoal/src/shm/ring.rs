@@ -101,7 +101,7 @@ impl Ring {
 
     #[inline(always)]
     fn line(&self, position: u64) -> &Line {
-        &self.lines[self.offset(position) / LINE_BYTES]
+        &self.lines[APART_BYTES / LINE_BYTES + (position as u32 & self.mask) as usize / LINE_BYTES]
     }
 
     /// Where the next record starts, after one whose first line is followed by `bytes`.

@@ -12,7 +12,7 @@ pub use self::coll::CollFrame;
 pub use self::fault::FaultFrame;
 pub use self::p2p::{FromReceiver, FromSender};
 pub use self::rma::RmaFrame;
-use crate::{CommId, checksum};
+use crate::{CommId, Tag, checksum};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -104,6 +104,13 @@ impl Header {
     #[inline(always)]
     pub fn is_eager(&self) -> bool {
         self.kind_and_length >> 24 == u32::from(SENDER + p2p::EAGER)
+    }
+
+    /// The number and the tag of an [eager](Self::is_eager) frame, and the credit that rides on it.
+    #[inline(always)]
+    pub fn as_eager(&self) -> Option<(u64, Tag, usize)> {
+        let [number, tag, credit_bytes] = self.words;
+        self.is_eager().then_some((number, tag, credit_bytes as usize))
     }
 
     /// Whether the frame is from the sender or the receiver of a point-to-point message.

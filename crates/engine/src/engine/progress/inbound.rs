@@ -28,7 +28,7 @@ pub(super) struct Intake {
 impl<F: Fabric> Engine<F> {
     /// Handles the fabric's events.
     pub(super) fn take_events(&mut self, sources: Sources) -> Intake {
-        let (mut events, mut views) = (0, 0);
+        let (mut has_other, mut has_view) = (false, false);
         let ended = self.worker.requests.ended;
         let is_for_requests = self.worker.requests.pending > 0 && sources != Sources::All;
         self.worker.fabric.gather(sources);
@@ -37,8 +37,11 @@ impl<F: Fabric> Engine<F> {
         }
         // By reference. Moving an event that has just been written in pieces would stall the processor.
         while let Some(event) = &self.worker.fabric.next_event() {
-            views += usize::from(matches!(event, Event::View(_)) && self.excluded.is_none());
-            events += 1;
+            if matches!(event, Event::View(_)) && self.excluded.is_none() {
+                has_view = true;
+            } else {
+                has_other = true;
+            }
             let is_unexpected = self.handle(event);
             if self.worker.pacing.allowance.gives_way_to(event) {
                 self.worker.fabric.limit_bulk(0);
@@ -52,8 +55,8 @@ impl<F: Fabric> Engine<F> {
                 self.worker.fabric.cut_burst_short();
             }
         }
-        let has_moved = events > views || ended != self.worker.requests.ended;
-        Intake { has_moved: self.take_loopback() || has_moved, has_view: views > 0 }
+        let has_moved = has_other || ended != self.worker.requests.ended;
+        Intake { has_moved: self.take_loopback() || has_moved, has_view }
     }
 
     /// Handles an event that has been taken from the fabric, and then those behind it.
@@ -156,7 +159,11 @@ impl<F: Fabric> Engine<F> {
             return false;
         };
         let Some(rank) = comm.peer_table.group.rank_of(from) else { return false };
-        let is_unexpected = comm.deliver(&mut self.worker, rank, lane, header, payload, landing);
+        let is_unexpected = match comm.try_take(&mut self.worker, (rank, lane), header, payload) {
+            Some(false) => return false,
+            Some(true) => false,
+            None => comm.deliver(&mut self.worker, rank, lane, header, payload, landing),
+        };
         self.active_comms.enlist(comm);
         self.share_new_comm_errors();
         is_unexpected

@@ -15,11 +15,33 @@ use crate::base::limits::{
 use crate::p2p::eager_cost_bytes;
 use crate::worker::{PeerTable, Worker};
 
+impl Inbox {
+    /// Whether credit must be returned once `owed_bytes` is owed, of which the last message has freed `bytes`.
+    ///
+    /// That is at a quarter of the allowance, or over half if the receiver is *lazy*: one whose own messages carry the
+    /// credit, or which `has_many_holders`, or whose messages are short for the allowance.
+    #[inline(always)]
+    fn is_due(&self, [owed_bytes, bytes]: [usize; 2], first_bytes: usize, has_many_holders: bool) -> bool {
+        let allowance_bytes = first_bytes + self.raise_bytes as usize;
+        let is_lazy =
+            || self.has_ridden || has_many_holders || (1..=allowance_bytes / LAZY_MESSAGES).contains(&bytes);
+        owed_bytes >= allowance_bytes / 4 && (owed_bytes > allowance_bytes / 2 || !is_lazy())
+    }
+
+    /// Adds `bytes` to what is owed, if that is all that [freeing](Incoming::free_credit) them would do.
+    #[inline(always)]
+    pub(super) fn try_book(&mut self, bytes: usize, first_bytes: usize) -> bool {
+        let owed_bytes = self.owed_bytes as usize + bytes;
+        let is_all = self.recalled_bytes == 0 && !self.is_due([owed_bytes, bytes], first_bytes, false);
+        if is_all {
+            self.owed_bytes = owed_bytes as u32;
+        }
+        is_all
+    }
+}
+
 impl<M: Clone> Incoming<M> {
     /// Takes note that `bytes` of a sender's credit is no longer in use.
-    ///
-    /// Credit is returned once a quarter of the allowance is owed, or over half if the receiver is *lazy*. That is one whose
-    /// own messages carry the credit, or for which many senders wait, or whose messages are short for the allowance.
     #[inline(always)]
     pub(super) fn free_credit<F: Fabric<Region = M>>(
         &mut self,
@@ -28,20 +50,13 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
         bytes: usize,
     ) {
-        let (first_bytes, inbox) = (self.first_bytes, self.inbox(source));
+        let inbox = self.inboxes.entry(source);
         let bytes = bytes as u32;
         let repaid_bytes = bytes.min(inbox.recalled_bytes);
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
-        let (owed_bytes, allowance_bytes) =
-            (inbox.owed_bytes as usize, first_bytes + inbox.raise_bytes as usize);
-        let has_ridden = inbox.has_ridden;
-        let is_lazy = || {
-            has_ridden
-                || self.holders.len() >= MANY_HOLDERS
-                || (1..=allowance_bytes / LAZY_MESSAGES).contains(&(bytes as usize))
-        };
-        if owed_bytes >= allowance_bytes / 4 && (owed_bytes > allowance_bytes / 2 || !is_lazy()) {
+        let has_many_holders = self.holders.len() >= MANY_HOLDERS;
+        if inbox.is_due([inbox.owed_bytes as usize, bytes as usize], self.first_bytes, has_many_holders) {
             self.pay_in_turn(worker, peer_table, source);
         }
         self.reserve_bytes += repaid_bytes as usize;

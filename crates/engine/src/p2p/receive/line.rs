@@ -45,11 +45,11 @@ impl<M> Line<M> {
                 std::mem::forget(hole);
             }
             self.first = 0;
-        } else if self.places.len() / 2 > self.len + SKIPPED_RECEIVES / 2 {
+        } else if self.places.len() / 2 > self.len.wrapping_add(SKIPPED_RECEIVES / 2) {
             self.retain(|_| true);
         }
         self.places.push((posted.request.serial, Some(posted)));
-        self.len += 1;
+        self.len = self.len.wrapping_add(1);
     }
 
     /// The first receive that `is_wanted`, and its place.
@@ -85,7 +85,7 @@ impl<M> Line<M> {
     /// Whether a search passes over many places before it comes to `place`.
     #[inline(always)]
     pub fn is_far(&self, place: usize) -> bool {
-        place > self.first + SKIPPED_RECEIVES
+        place > self.first.wrapping_add(SKIPPED_RECEIVES)
     }
 
     /// Shortens the search for `place`, by closing the holes before it. If there are still many receives, it gives them all up.

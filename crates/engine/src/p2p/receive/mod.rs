@@ -4,6 +4,7 @@ mod asking;
 mod claim;
 mod credit;
 mod credit_window;
+mod direct;
 mod ending;
 mod line;
 mod matching;
@@ -26,6 +27,7 @@ use shoal_wire::{
 use self::asking::Asks;
 pub use self::claim::Claim;
 use self::credit_window::CreditWindow;
+pub(crate) use self::direct::Credit;
 use self::posted_queue::{Posted, PostedQueue};
 use self::rank_set::RankSet;
 use self::unexpected_queue::Key;
@@ -33,11 +35,11 @@ use self::unexpected_store::UnexpectedStore;
 use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
+use crate::base::Request;
 use crate::base::limits::{
-    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, RIDDEN_BYTES,
-    TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES, WITH_RTS_BYTES,
+    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, TENTATIVE_FETCH_PASSES,
+    UNEXPECTED_BYTES, WITH_RTS_BYTES,
 };
-use crate::base::{Outcome, Request};
 use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
@@ -220,7 +222,6 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Returns whether the frame was a message that no receive waited for.
-    #[inline(always)]
     pub fn hear<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -233,26 +234,6 @@ impl<M: Clone> Incoming<M> {
         match frame {
             FromSender::Eager { number, tag, .. } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
-                let inbox = self.inboxes.entry(source);
-                // Most messages come in order to a posted receive, and need no record.
-                if (inbox.turn, inbox.seen) == (number, number)
-                    && !self.transfers.contains_key(&source)
-                    && self.retracted.is_empty()
-                    && let Some((place, Posted { request, buffer, .. })) = self.posted.find(&envelope)
-                    && bytes <= buffer.bytes
-                {
-                    (inbox.turn, inbox.seen) = (number + 1, number + 1);
-                    worker.messages_received += weight(tag, [source, peer_table.rank]);
-                    worker.copy(payload, At(&buffer.memory, 0), bytes);
-                    worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
-                    self.posted.remove(place);
-                    // Each such message would otherwise make a frame of credit due.
-                    if bytes > (self.first_bytes / 8).max(RIDDEN_BYTES) {
-                        self.raise_allowance_if_ample(worker, peer_table, (source, bytes));
-                    }
-                    self.free_credit(worker, peer_table, source, cost_bytes);
-                    return false;
-                }
                 return self.arrive(
                     worker,
                     peer_table,

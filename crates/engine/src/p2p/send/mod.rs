@@ -521,8 +521,8 @@ impl<M: Clone> Outgoing<M> {
             && outbox.travels_whole(SendMode::Standard, data.bytes)
             && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data, owed_credit);
         if has_left {
-            outbox.next_number += 1;
-            worker.messages_sent += weight(tag, [peer_table.rank, to]);
+            outbox.next_number = outbox.next_number.wrapping_add(1);
+            worker.messages_sent = worker.messages_sent.wrapping_add(weight(tag, [peer_table.rank, to]));
         }
         has_left
     }
@@ -568,7 +568,9 @@ impl<M: Clone> Outgoing<M> {
                 std::mem::replace(&mut outbox.credit_bytes, outbox.allowance_bytes) - outbox.allowance_bytes;
             peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
         }
-        outbox.release(worker, peer_table);
+        if !outbox.held.is_empty() {
+            outbox.release(worker, peer_table);
+        }
     }
 
     pub fn hear<F: Fabric<Region = M>>(

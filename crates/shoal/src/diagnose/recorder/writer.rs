@@ -203,9 +203,11 @@ impl Recorder {
     #[inline(always)]
     fn advance(&mut self) -> usize {
         loop {
-            self.index = if self.index + 1 == RECORDS { 0 } else { self.index + 1 };
-            if self.spared & 1 << self.index == 0 {
-                return self.index;
+            // Written so that the compiler knows the index to be in bounds.
+            let index = if self.index < RECORDS - 1 { self.index + 1 } else { 0 };
+            self.index = index;
+            if self.spared & 1 << index == 0 {
+                return index;
             }
         }
     }
