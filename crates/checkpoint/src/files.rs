@@ -10,13 +10,14 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use shoal::link::shelf;
-use shoal::{Communicator, InPlace, Operation};
+use shoal::{Communicator, Operation};
 use shoal_program::files::Manifest;
 use shoal_program::files::setup::{Setup, Stamps, Standing};
 use shoal_program::files::start::{CLAIMS, OUTPUTS};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result};
+use crate::reduce_table;
 
 /// The name under which an image has the [`Manifest`]. No name in C can begin so.
 pub const MANIFEST: &str = "\0files";
@@ -49,7 +50,7 @@ impl Checkpoints<'_> {
                 standings.entry(key(&name)).and_modify(|it| *it = (standing as u8).max(*it));
             }
             let mut greatest = Vec::from_iter(standings.values().copied());
-            comm.allreduce(InPlace, &mut greatest, Operation::Max)?;
+            reduce_table(comm, &mut greatest, Operation::Max)?;
             standings.values_mut().zip(greatest).for_each(|(own, greatest)| *own = greatest);
         }
         let standing = |name: &OsStr| {
@@ -86,7 +87,7 @@ fn gather(comm: &Communicator, own: &[u64]) -> Result<Vec<u64>> {
     if !all.is_empty() {
         comm.exscan(&[own.len()], &mut start, Operation::Sum)?;
         all[start[0]..][..own.len()].copy_from_slice(own);
-        comm.allreduce(InPlace, &mut all, Operation::Max)?;
+        reduce_table(comm, &mut all, Operation::Max)?;
     }
     Ok(all)
 }

@@ -7,6 +7,7 @@ use shoal::{Communicator, InPlace, Operation, Rank};
 use crate::error::Result;
 use crate::memory::{Leg, Memory};
 use crate::partners::Partners;
+use crate::reduce_table;
 
 /// A checkpoint of which no image is missing.
 pub struct Inventory {
@@ -25,7 +26,7 @@ impl Bits {
         for rank in own {
             words[rank / 64] |= 1 << (rank % 64);
         }
-        comm.allreduce(InPlace, &mut words, Operation::BitOr)?;
+        reduce_table(comm, &mut words, Operation::BitOr)?;
         Ok(Self(words))
     }
 
@@ -87,7 +88,7 @@ impl Inventory {
         for &owner in &held {
             senders[homeless.count_below(owner)] = me as u32;
         }
-        comm.allreduce(InPlace, &mut senders, Operation::Min)?;
+        reduce_table(comm, &mut senders, Operation::Min)?;
         let sender_to = |owner| senders[homeless.count_below(owner)] as Rank;
         let outgoing =
             held.into_iter().filter(|&owner| sender_to(owner) == me).map(|owner| Leg { owner, peer: owner });

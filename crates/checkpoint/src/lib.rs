@@ -82,6 +82,18 @@ where
     Ok(postcard::from_bytes(&bytes).expect("the root has encoded it"))
 }
 
+/// An allreduce in place of `values` whose number grows with the job.
+fn reduce_table<T: shoal::Number>(
+    comm: &shoal::Communicator,
+    values: &mut [T],
+    operation: shoal::Operation,
+) -> Result {
+    for piece in values.chunks_mut(limits::REDUCED_BYTES / size_of::<T>()) {
+        comm.allreduce(shoal::InPlace, piece, operation)?;
+    }
+    Ok(())
+}
+
 /// The lowest rank that `applies` to. All ranks call it.
 fn first_rank(comm: &shoal::Communicator, applies: bool) -> Result<Option<shoal::Rank>> {
     let first = comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, shoal::Operation::Min)?;

@@ -15,3 +15,7 @@ pub const DISK_TURN: std::time::Duration = std::time::Duration::from_millis(100)
 /// Rank 0 counts a checkpoint's files until all are there. Its pauses double, since each count lists the folder.
 pub const FIRST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_millis(1);
 pub const LONGEST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// The most that the loop reduces in one call. A call's scratch is twice its size, and a much longer one may connect every node to
+/// every other. See journal/few-connections.md.
+pub const REDUCED_BYTES: usize = 16 << 10;

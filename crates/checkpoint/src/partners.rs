@@ -16,7 +16,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use shoal::{Communicator, InPlace, Operation, Rank};
+use shoal::{Communicator, Operation, Rank};
 use shoal_plan::{Layout, Node};
 
 use crate::error::Result;
@@ -57,7 +57,7 @@ impl Partners {
                 checksum(comm.node_name().as_bytes()),
             ];
         }
-        comm.allreduce(InPlace, labels.as_flattened_mut(), Operation::Max)?;
+        crate::reduce_table(comm, labels.as_flattened_mut(), Operation::Max)?;
         Ok(Self::by_labels(layout, &labels))
     }
 
@@ -136,7 +136,36 @@ impl Partners {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use shoal_plan::{Call, Collective, Machine, Reduction, choose};
+
     use super::*;
+    use crate::limits::REDUCED_BYTES;
+
+    /// A restore chooses partners, and then takes an inventory with two sets of ranks at a time. Each lane keeps its plans and its scratch.
+    #[test]
+    fn a_restore_takes_little_beyond_the_images_among_196_608_ranks() {
+        let layout = Arc::new(Layout::block(&[192; 1024]));
+        let fast = Machine { hop_ns: 50_000, link_bytes_per_ms: 25_000_000, ..Machine::default() };
+        let reduction = Collective::Allreduce(Reduction { element_bytes: 8, ordered: false });
+        for (machine, rank) in [(fast, 0), (fast, 100), (fast, 196_607), (Machine::default(), 0)] {
+            let plan = |bytes| choose(&layout, &Call::new(reduction, bytes), &machine, None).plan(rank);
+            let heap = allocation_counter::measure(|| {
+                let labels = Vec::from_iter((1..=1024).map(|node| [node / 32, node, 1, node]));
+                let of_labels = plan(size_of_val(&labels[..]).min(REDUCED_BYTES));
+                let mut scratch = vec![0u8; of_labels.scratch_bytes];
+                let partners = Partners::by_labels(&layout, &labels);
+                drop(labels);
+                let sets = [(); 2].map(|()| vec![0u8; layout.size() / 8]);
+                let of_sets = plan(sets[0].len().min(REDUCED_BYTES));
+                scratch.resize(scratch.len().max(of_sets.scratch_bytes), 0);
+                std::hint::black_box((partners, sets, scratch, of_labels, of_sets));
+            });
+            println!("rank {rank}: {} KiB", heap.bytes_max >> 10);
+            assert!(heap.bytes_max < 256 << 10);
+        }
+    }
 
     #[test]
     fn a_newcomer_is_paired_off_its_own_host_whatever_its_name() {

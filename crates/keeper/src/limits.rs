@@ -63,6 +63,3 @@ pub const HANDOVER_BYTES: usize = 4 << 20;
 
 /// How often a keeper whose rank has moved away looks whether it is to come back, or may end.
 pub const RESERVE_POLL: Duration = Duration::from_millis(20);
-
-/// The most that the keepers gather in one call. A long allgatherv connects every node to every other. See journal/full-size-restart.md.
-pub const GATHERED_BYTES: usize = 256 << 10;

@@ -7,7 +7,6 @@ use serde::de::DeserializeOwned;
 use shoal::{Communicator, Operation, Rank};
 
 use crate::Result;
-use crate::limits::GATHERED_BYTES;
 
 const NONCE_BYTES: usize = 12;
 
@@ -45,26 +44,12 @@ pub fn gather<T: Serialize + DeserializeOwned>(
     if !all.is_empty() {
         lengths.resize(comm.size(), 0);
         comm.allgather(&[own.len()], &mut lengths)?;
-        let own_start = lengths[..comm.rank()].iter().sum();
-        all[own_start..][..own.len()].copy_from_slice(&own);
-        for (number, piece) in all.chunks_mut(GATHERED_BYTES).enumerate() {
-            comm.allgatherv(shoal::InPlace, piece, &shares(&lengths, number * GATHERED_BYTES))?;
-        }
+        comm.allgatherv(&own, &mut all, &lengths)?;
     }
     Ok(lengths.into_iter().filter(|&length| length > 0).scan(0, move |end, length| {
         *end += length;
         Some(open(key, &all[*end - length..*end]).expect("a keeper has sealed it"))
     }))
-}
-
-/// What each rank has of the piece that begins at `start`, where values of these `lengths` lie end to end.
-fn shares(lengths: &[usize], start: usize) -> Vec<usize> {
-    let (inside, mut end) = (|at: usize| at.clamp(start, start + GATHERED_BYTES), 0);
-    let share = |length: &usize| {
-        end += length;
-        inside(end) - inside(end - length)
-    };
-    lengths.iter().map(share).collect()
 }
 
 /// The lowest rank with the greatest `weight`, unless all have 0.

@@ -125,7 +125,8 @@ impl Hierarchical {
         let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
         if call.collective == Collective::Alltoall
             || whole_bytes > MESSAGE_BYTES
-            || call.collective != Collective::Allgatherv && locals * call.bytes > RING_BYTES
+            || !matches!(call.collective, Collective::Allgatherv | Collective::Broadcast { .. })
+                && locals * call.bytes > RING_BYTES
         {
             return None;
         }

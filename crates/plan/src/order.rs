@@ -80,7 +80,7 @@ pub(crate) struct Operand<T> {
 #[derive(Clone)]
 pub(crate) struct Merger {
     ordered: bool,
-    /// A row for each level of the tree.
+    /// A row for each level of the tree, or two where the order is free.
     temporaries: Rows,
 }
 
@@ -88,6 +88,7 @@ impl Merger {
     /// A merger for values of up to `bytes`.
     pub fn new(builder: &mut PlanBuilder, reduction: Reduction, bytes: usize) -> Self {
         let levels = builder.layout.size().next_power_of_two().ilog2() as usize + 1;
+        let levels = if reduction.ordered { levels } else { levels.min(2) };
         Self { ordered: reduction.ordered, temporaries: builder.scratch(levels * bytes).every(bytes) }
     }
 

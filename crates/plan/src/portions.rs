@@ -67,7 +67,30 @@ impl Runs {
     }
 
     pub fn run(&self, node: Node) -> Range<usize> {
-        self.offset(self.layout.first_sorted_rank(node))..self.offset(self.layout.first_sorted_rank(node + 1))
+        self.of_nodes(&(node..node + 1))
+    }
+
+    /// The runs of some neighbouring nodes.
+    pub fn of_nodes(&self, nodes: &Range<Node>) -> Range<usize> {
+        let start = |node| self.offset(self.layout.first_sorted_rank(node));
+        start(nodes.start)..start(nodes.end)
+    }
+
+    /// What a `part` of `node`'s run is made of, in order.
+    pub fn pieces(&self, call: &Call, node: Node, part: Range<usize>) -> impl Iterator<Item = Piece> {
+        self.sorted_ranks(&part).filter_map(move |sorted_rank| {
+            let rank = self.layout.rank_at_sorted(sorted_rank);
+            let block = self.offset(sorted_rank)..self.offset(sorted_rank + 1);
+            let (start, end) = (part.start.max(block.start), part.end.min(block.end));
+            (start < end).then(|| Piece {
+                rank,
+                local: sorted_rank - self.layout.first_sorted_rank(node),
+                in_block: start - block.start,
+                in_part: start - part.start,
+                in_whole: call.block(rank, self.layout.size()).start + start - block.start,
+                bytes: end - start,
+            })
+        })
     }
 
     /// The size of each node's run.
@@ -128,22 +151,7 @@ impl Portions {
 
     /// What a part is made of, in order.
     pub fn pieces(&self, round: usize, node: Node) -> impl Iterator<Item = Piece> {
-        let (part, layout) = (self.part(round, node), &self.runs.layout);
-        self.runs.sorted_ranks(&part).filter_map(move |sorted_rank| {
-            let (rank, block) = (
-                layout.rank_at_sorted(sorted_rank),
-                self.runs.offset(sorted_rank)..self.runs.offset(sorted_rank + 1),
-            );
-            let (start, end) = (part.start.max(block.start), part.end.min(block.end));
-            (start < end).then(|| Piece {
-                rank,
-                local: sorted_rank - layout.first_sorted_rank(node),
-                in_block: start - block.start,
-                in_part: start - part.start,
-                in_whole: self.call.block(rank, layout.size()).start + start - block.start,
-                bytes: end - start,
-            })
-        })
+        self.runs.pieces(&self.call, node, self.part(round, node))
     }
 
     /// What its node's part of a round has of `rank`'s block.

@@ -46,7 +46,7 @@ pub fn are_parameters(text: &str) -> bool {
     let keys: Option<Vec<&str>> = text.split(',').map(key).collect();
     matches!(
         keys.as_deref(),
-        Some(["radix", "leaders"] | ["copies", "banded"] | ["radix" | "copies" | "chunks"])
+        Some(["radix", "leaders" | "chunks"] | ["copies", "banded"] | ["radix" | "copies" | "chunks"])
     )
 }
 

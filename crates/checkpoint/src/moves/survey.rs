@@ -92,7 +92,7 @@ impl Meter {
             let path = [to as u64 + 1, speed.delay_ns, speed.bytes_per_s];
             words[(from * PATHS + place) * PATH_WORDS..][..PATH_WORDS].copy_from_slice(&path);
         }
-        comm.allreduce(InPlace, &mut words, Operation::Max)?;
+        crate::reduce_table(comm, &mut words, Operation::Max)?;
         let (now, before) = (self.latest.losses, self.start.map(|it| it.vitals.losses).unwrap_or_default());
         for end in [own_node(comm), now.node] {
             losses[end] += now.packets.saturating_sub(before.packets);

@@ -14,8 +14,9 @@
 //! Broadcast and reduce ride the same messages, most of them empty, and so learn that everybody has entered.
 //!
 //! Serves all but all-to-all, while each message fits one frame. Costs a hop a round, and `radix - 1` times
-//! the node's knowledge on the link in each.
+//! the node's knowledge on the link in each. A long allgather goes in [chunks](chunked).
 
+use super::chunked;
 use crate::hierarchical::Hierarchical;
 use crate::{Algorithm, Candidate, Problem, pattern};
 
@@ -27,6 +28,7 @@ impl Algorithm for Exchange {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        Hierarchical::candidates(self, pattern::exchange, problem)
+        let whole = Hierarchical::candidates(self, pattern::exchange, problem);
+        whole.into_iter().chain(chunked::candidates(self.name(), problem)).collect()
     }
 }

@@ -4,6 +4,7 @@
 mod binomial;
 mod bruck;
 mod chain;
+mod chunked;
 mod exchange;
 mod flat;
 mod halving;

@@ -15,6 +15,7 @@
 
 use std::sync::Arc;
 
+use super::chunked;
 use crate::builder::{PlanBuilder, Ring, await_one, copy};
 use crate::hierarchical::Hierarchical;
 use crate::limits::PACKED_SLAB_BYTES;
@@ -48,7 +49,9 @@ impl Algorithm for Straight {
             return Vec::new();
         }
         let portions = Portions::new(problem, machine.slab_bytes().min(PACKED_SLAB_BYTES), 1);
-        let (cost, barrier, machine) = (cost(problem, &portions), Hierarchical::barrier(problem), *machine);
+        let (mut cost, barrier, machine) =
+            (cost(problem, &portions), Hierarchical::barrier(problem), *machine);
+        cost.time_ns += chunked::surcharge_ns(problem);
         let build = move |builder: &mut PlanBuilder| {
             let staging = Staging::new(builder, portions.clone(), &machine);
             let mut strands = match builder.call.collective {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_plan::limits::NODE_RANKS;
-use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Plan, Reduction, Step, candidates};
+use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine, Plan, Reduction, Step, candidates, choose};
 use shoal_sim::cases::{
     Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_single_copy,
 };
@@ -195,6 +195,23 @@ fn the_allreduces_of_two_and_three_hops_are_exact_on_512_nodes_of_64() {
     for candidate in [two_hops, three_hops] {
         let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
         case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", candidate.name));
+    }
+}
+
+#[test]
+fn long_allgathers_are_exact_in_chunks_among_hundreds_of_nodes() {
+    let mut rng = Rng::with_seed(6);
+    let sizes = Vec::from_iter((0..263).map(|node| 1 + node % 3));
+    for layout in [Layout::block(&sizes), Layout::cyclic(&sizes)] {
+        let counts = (0..layout.size()).map(|_| rng.usize(..10_000) * rng.usize(..2));
+        let uneven = Call::with_counts(Collective::Allgatherv, counts.collect());
+        for call in [uneven, Call::new(Collective::Allgather, 2500)] {
+            let case = Case::of(layout.clone(), call);
+            let chosen = choose(&case.layout, &case.calls[0], &case.machine, None);
+            assert!(chosen.name.contains("chunks"), "{}", chosen.name);
+            let plans = Vec::from_iter((0..layout.size()).map(|rank| chosen.plan(rank)));
+            case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", chosen.name));
+        }
     }
 }
 
