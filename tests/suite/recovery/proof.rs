@@ -146,6 +146,15 @@ fn what_only_the_lost_node_forgot_is_found_by_one_rehearsal_in_a_job() {
     c().assert_proved_at_once("CRASHES=7,17 LOST=2", "plain");
 }
 
+/// Rank 1 crashes a step after a commit, before any look has seen its soil change. The others get a step further.
+#[test]
+fn what_only_a_rank_that_lagged_forgot_is_found_by_a_rehearsal() {
+    for shape in ["commits_first counts_first", "commits_first silent", "counts_first overlaps"] {
+        c().assert_refused("CRASHES=11", &format!("forgets_only_on_rank_1 {shape}"), "soil");
+        c().assert_right("CRASHES=11", shape);
+    }
+}
+
 #[test]
 fn a_checkpoint_of_the_level_before_is_refused_though_every_second_step_matches() {
     for crash in ["CRASHES=15", "CRASHES=17", "CRASHES=19"] {

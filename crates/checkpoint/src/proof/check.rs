@@ -182,6 +182,11 @@ impl Check {
         }
     }
 
+    /// The arrays that had changed by the last look that was compared, however early that was.
+    pub fn touched(&self) -> BTreeSet<String> {
+        self.deepest.as_ref().map(|(_, look)| self.changed(&look.arrays)).unwrap_or_default()
+    }
+
     /// Compares this pass with the fresh ones before it. It is called once, when no look can follow.
     pub fn teach(&mut self, lessons: &mut Lessons) {
         let (origin, Some((_, look))) = (self.record.preface.origin, &self.deepest) else { return };

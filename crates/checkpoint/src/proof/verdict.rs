@@ -110,12 +110,20 @@ pub fn refuse_abandoned(
     }
 }
 
-/// For a check that has found nothing. A spare has no record, and its rank may be the only one to forget something.
-/// So one check in a job's life must be without such a rank. All ranks call it.
-pub fn has_tried_all_ranks(comm: &Communicator, check: &Check, lessons: &mut Lessons) -> Result<bool> {
+/// For a check that has found nothing. A spare has no record, and a rank that lagged has one that ends before some of its arrays
+/// `changed`. Either may be the only one to forget something. So one check in a job's life must be without such a rank, or be a
+/// rehearsal. All ranks call it.
+pub fn has_tried_all_ranks(
+    comm: &Communicator,
+    check: &Check,
+    changed: &BTreeSet<String>,
+    lessons: &mut Lessons,
+) -> Result<bool> {
     // A commit at the top of the loop gives even an empty record a label, but leaves its origin alone.
     let has_lost_record = link::has_spare_keeper() && check.record.preface.origin.number == 0;
-    let mut any = [lessons.has_tried_all_ranks, has_lost_record].map(u8::from);
+    let tried = &(&lessons.exercised | &lessons.varying) | &check.touched();
+    let has_lagged = check.record.preface.rehearsal.is_none() && !changed.is_subset(&tried);
+    let mut any = [lessons.has_tried_all_ranks, has_lost_record || has_lagged].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     lessons.has_tried_all_ranks = any != [0, 1];
     Ok(lessons.has_tried_all_ranks)
