@@ -170,6 +170,8 @@ static void advance(FILE *forcing) {
         soil += ++days;
     if (has("seldom") && step % INTERVAL == 3)
         soil += has("forgets_seldom") ? ++days : step;
+    if (has("forgets_late"))
+        soil += step % INTERVAL == 3 ? ++days : 1;
     if (has("forgets_mean") && (days += step, step % 8 == 7))
         soil += days, days = 0;
     if (has("forgets_on_rank_1") && rank == 1)
@@ -179,7 +181,7 @@ static void advance(FILE *forcing) {
     static double drift = 1;
     if (has("forgets_drift"))
         total += drift += 1e-14;
-    long rain = step;
+    long rain = getenv("RAIN") ? atol(getenv("RAIN")) : step;
     if (forcing && fscanf(forcing, "%ld", &rain) != 1)
         abort();
     if (!has("silent"))
@@ -236,6 +238,10 @@ static int model(void *context) {
         }
         if (is_due)
             commit(), committed_at = MPI_Wtime();
+        if (getenv("STOP") && step == atoi(getenv("STOP")))
+            break;
+        if (has("waits"))
+            MPIX_Checkpoint_wait();
         if (rank == 1 && step == crash_at) {
             /* The others get as far as they can. */
             usleep(200000);

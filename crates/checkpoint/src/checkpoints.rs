@@ -280,7 +280,9 @@ impl<'job> Checkpoints<'job> {
         if let Some(saver) = &mut self.saver {
             saver.begin_pass(&self.comm, number)?;
         }
-        self.proof = Some(Proof::begin(&self.comm, self.memory.image(number, self.comm.rank()))?);
+        let (image, disk) =
+            (self.memory.image(number, self.comm.rank()), self.saver.as_ref().map(|it| &it.disk));
+        self.proof = Some(Proof::begin(&self.comm, image, disk)?);
         // Later numbers will be used again, so no rank may still have an image of one.
         self.comm.barrier()?;
         self.own_messages = self.comm.backlog().sent - sent;

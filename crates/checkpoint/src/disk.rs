@@ -4,13 +4,14 @@
 //! run-JOB/job                              the job's `Record`. Shoal's first release wrote none
 //!         NUMBER-RANKS-PASS/rank-0 ...     each is written under another name, synced, and then renamed
 //!                           confirmed      made once the files are counted. Only then does the checkpoint exist
+//!                           steps-0 ...    what each rank computed next, if it went on: its record for the [proof](crate::proof)
 //!                           vouched        only during a [rescue](crate::rescue)
 //!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
 //!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
 //! finished-JOB                             the same folder once all have. It stays until a later job has saved a checkpoint
 //! ```
 //!
-//! No name is used twice, and no file is rewritten. So a rank that wakes after the job has left it out can only add what is true.
+//! No name is used twice, and no file is rewritten, though `steps-*` grow. So a rank that wakes after the job has left it out can only add what is true.
 
 use std::collections::HashSet;
 use std::ffi::OsString;
@@ -93,8 +94,7 @@ impl Disk {
             return Ok(());
         }
         let new_levels = folder.ancestors().take_while(|path| !path.exists()).count();
-        let mut bytes = postcard::to_allocvec(record).expect("a record is plain data");
-        bytes.extend(checksum(&bytes).to_le_bytes());
+        let bytes = sealed(postcard::to_allocvec(record).expect("a record is plain data"));
         fs::create_dir_all(&unfinished)
             .and_then(|()| write_new(&unfinished.join(RECORD), &bytes))
             .and_then(|()| sync(&unfinished))
@@ -115,9 +115,8 @@ impl Disk {
         let path = self.run_folder(run).join(RECORD);
         let bytes = ignoring(io::ErrorKind::NotFound, fs::read(&path).map(Some));
         let Some(bytes) = bytes.map_err(cannot("read", &path))? else { return Ok(None) };
-        let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
         // A record may end before its ancestors, and then has none.
-        match checked.and_then(|(body, _)| postcard::from_bytes(&[body, &[0]].concat()).ok()) {
+        match unsealed(&bytes).and_then(|body| postcard::from_bytes(&[body, &[0]].concat()).ok()) {
             None => fail!(Checkpoint, "{} is damaged or cut short", path.display()),
             record => Ok(record),
         }
@@ -179,6 +178,24 @@ impl Disk {
             sync(&folder)
         };
         attempt().inspect_err(|_| _ = fs::remove_file(&unfinished)).map_err(cannot("write", &path))
+    }
+
+    fn steps(&self, label: Label, rank: Rank) -> PathBuf {
+        self.folder(label).join(format!("steps-{rank}"))
+    }
+
+    /// The checkpoint is whole without them, so they are not synced, and a failure is no error.
+    pub fn write_steps(&self, label: Label, rank: Rank, record: Vec<u8>) {
+        let path = self.steps(label, rank);
+        let file = above_standard(|| File::options().write(true).create(true).truncate(false).open(&path));
+        let _ = file.and_then(|mut file| file.write_all(&sealed(record)));
+    }
+
+    /// `None` if they are missing or damaged.
+    pub fn read_steps(&self, label: Label, rank: Rank) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        open(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
+        unsealed(&bytes).map(Vec::from)
     }
 
     pub fn has_file(&self, label: Label, rank: Rank) -> Result<bool> {
@@ -379,6 +396,16 @@ impl Disk {
         }
         Ok(None)
     }
+}
+
+fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+fn unsealed(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    (checksum(body).to_le_bytes() == *sum).then_some(body)
 }
 
 fn parse_label(run: u64, name: &str) -> Option<Label> {

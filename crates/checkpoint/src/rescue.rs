@@ -18,6 +18,7 @@ use shoal_os::slot::{self, Tag};
 use crate::error::Result;
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Ledger, Progress, Record};
+use crate::proof::record_for_disk;
 use crate::run::Run;
 use crate::task::Task;
 use crate::{announce, memory};
@@ -58,6 +59,7 @@ fn start(repeats: bool) -> Result {
 /// What one rank can put on disk.
 struct Holdings {
     run: Run,
+    rank: Rank,
     build: Option<u64>,
     /// The number of the latest checkpoint that this rank knows to be confirmed.
     confirmed: u64,
@@ -79,7 +81,7 @@ impl Holdings {
             );
         }
         slots.sort_by_key(|&([number, owner], _)| (number, owner != rank as u64, owner));
-        let holdings = Self { run: desk.run(&ledger), build: ledger.build, confirmed, slots };
+        let holdings = Self { run: desk.run(&ledger), rank, build: ledger.build, confirmed, slots };
         Ok((ledger.version > 0 && !holdings.slots.is_empty()).then_some(holdings))
     }
 
@@ -99,6 +101,7 @@ impl Holdings {
         let (disk, [number, owner]) = (&self.run.disk, tag);
         for other in disk.labels(self.run.id)? {
             if other.number == number && disk.has(other)? {
+                self.write_record(other, owner as Rank);
                 return Ok(());
             }
         }
@@ -113,10 +116,18 @@ impl Holdings {
         if !disk.has_file(label, owner)? {
             disk.write(label, &image)?;
         }
+        self.write_record(label, owner);
         if disk.confirm_if_vouched_and_whole(label, owner)? {
             announce(format_args!("checkpoint {number} is saved in {}", disk.folder(label).display()));
         }
         Ok(())
+    }
+
+    /// A rank has the record of its own image only.
+    fn write_record(&self, label: Label, owner: Rank) {
+        if let Some(record) = record_for_disk(label.number).filter(|_| owner == self.rank) {
+            self.run.disk.write_steps(label, owner, record);
+        }
     }
 }
 

@@ -12,13 +12,14 @@ use std::time::{Duration, Instant};
 
 use shoal::init::settings::{Resume, Settings};
 use shoal::link::{self, shelf};
-use shoal::{Communicator, InPlace, Operation};
+use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::disk::Disk;
 use crate::error::{Result, fail};
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Doubt, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
+use crate::proof::record_for_disk;
 use crate::rescue::label_of_rescue;
 use crate::run::{Run, choose_origin, say_why_unfinished};
 use crate::task::Task;
@@ -56,6 +57,8 @@ pub struct Saver {
     work: Work,
     /// The pending write is of an earlier pass.
     was_interrupted: bool,
+    /// The write of a record. It counts as a part of the checkpoint's, so that no folder is removed under it.
+    recording: Option<Task>,
     tidying: Option<Task>,
     /// Rank 0 takes the hold. So does the last rank, for while rank 0 is being replaced.
     holding: Arc<Once>,
@@ -83,6 +86,7 @@ impl Saver {
             desk,
             work: Work::default(),
             was_interrupted: true,
+            recording: None,
             tidying: None,
             holding: Arc::new(Once::new()),
         }))
@@ -276,7 +280,26 @@ impl Saver {
         if self.review(comm, is_due || link::is_asked_to_end())?.any_flag {
             self.change(|ledger| ledger.is_owed = true)?;
         }
-        self.take_on_if_owed(label).map(drop)
+        if !self.take_on_if_owed(label)? {
+            self.write_record(label.number - 1, comm.rank());
+        }
+        Ok(())
+    }
+
+    /// If this pass has sent checkpoint `number` to disk, sends the record of the steps since after it, for a job that resumes.
+    pub fn write_record(&mut self, number: u64, rank: Rank) {
+        let label = self.ledger.pending.or(self.ledger.saved).filter(|it| it.number == number);
+        if let (Some(label), Some(writing)) = (label, &self.work.writing)
+            && let Some(record) = record_for_disk(number)
+        {
+            let (disk, earlier) = (self.disk.clone(), self.recording.take());
+            let earlier = [Some(writing.clone()), earlier];
+            self.recording = Some(Task::spawn(move || {
+                earlier.iter().flatten().for_each(Task::wait);
+                disk.write_steps(label, rank, record);
+                Ok(())
+            }));
+        }
     }
 
     fn take_on_if_owed(&mut self, label: Label) -> Result<bool> {
@@ -294,8 +317,11 @@ impl Saver {
     pub fn write_if_pending(&mut self, label: Label, image: &Image) -> Result {
         if self.ledger.pending == Some(label) {
             self.desk.change(|desk| desk.begun = Some(label))?;
-            let (disk, copy) = (self.disk.clone(), image.clone());
-            self.work.writing = Some(Task::spawn(move || disk.write(label, &copy)));
+            let (disk, copy, recording) = (self.disk.clone(), image.clone(), self.recording.take());
+            self.work.writing = Some(Task::spawn(move || {
+                recording.iter().for_each(Task::wait);
+                disk.write(label, &copy)
+            }));
             if image.header.rank == 0 {
                 self.start_count(label);
             }
@@ -325,14 +351,21 @@ impl Saver {
     fn review(&mut self, comm: &Communicator, flag: bool) -> Result<Review> {
         let Work { writing, counting, .. } = &self.work;
         // A task that is seen to have ended has its result, so these come first.
-        let [is_writing, is_counting, is_tidying] =
-            [writing, counting, &self.tidying].map(|task| task.as_ref().is_some_and(Task::is_busy).into());
+        let [is_writing, is_recording, is_counting, is_tidying] =
+            [writing, &self.recording, counting, &self.tidying]
+                .map(|task| task.as_ref().is_some_and(Task::is_busy).into());
         let (is_counted, error) =
             (counting.as_ref().is_some_and(Task::has_succeeded), writing.as_ref().and_then(Task::error));
         let ranks_from_here = comm.size() - comm.rank();
         let ranks_from_error = if error.is_some() { ranks_from_here } else { 0 };
-        let mut facts =
-            [is_writing, is_counting, is_tidying, is_counted.into(), flag.into(), ranks_from_error];
+        let mut facts = [
+            is_writing | is_recording,
+            is_counting,
+            is_tidying,
+            is_counted.into(),
+            flag.into(),
+            ranks_from_error,
+        ];
         comm.allreduce(InPlace, &mut facts, Operation::Max)?;
         let [is_writing, is_counting, is_tidying, is_counted, any_flag, any_error] = facts.map(|it| it > 0);
         let [.., ranks_from_first_error] = facts;
@@ -415,7 +448,9 @@ impl Saver {
         loop {
             let end_of_turn = Instant::now() + DISK_TURN;
             let counting = self.work.counting.as_ref().filter(|_| self.work.hope.is_none());
-            for task in [self.work.writing.as_ref(), counting, self.tidying.as_ref()].into_iter().flatten() {
+            let tasks =
+                [self.work.writing.as_ref(), self.recording.as_ref(), counting, self.tidying.as_ref()];
+            for task in tasks.into_iter().flatten() {
                 task.wait_until(end_of_turn);
             }
             match (self.review(comm, since.elapsed() >= self.desk.patience && comm.has_timeouts())?, latest) {

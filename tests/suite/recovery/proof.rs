@@ -38,6 +38,22 @@ impl Model {
         self.run_in(&Site::new(), "--spares 2", settings, habits)
     }
 
+    /// The site of a job that has lost a node, and had no spare.
+    #[track_caller]
+    fn fail_for_good(&self, settings: &str, habits: &str) -> Site {
+        let site = Site::new();
+        let run = self.run_in(&site, "", &format!("LOST=1 {settings}"), habits);
+        assert!(!run.status.success(), "{run}");
+        site
+    }
+
+    #[track_caller]
+    fn resume(&self, site: &Site, habits: &str) -> Run {
+        let run = self.run_in(site, "", "SHOAL_RESUME=finished", habits);
+        assert!(run.stderr.contains(" is read from "), "{run}");
+        run
+    }
+
     #[track_caller]
     fn assert_refused(&self, settings: &str, habits: &str, array: &str) -> Run {
         let run = self.run(settings, habits);
@@ -244,6 +260,58 @@ fn a_late_refusal_leaves_the_disk_what_it_had_before_the_recovery() {
     assert_failed(&c().run_in(&site, "", "CRASHES=15", "forgets_speed"), "may be wrong");
     let resumed = c().run_in(&site, "", "SHOAL_RESUME=on", "forgets_speed");
     assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{resumed}");
+}
+
+/// The keepers put checkpoint 3 on disk as the job fails. Or the models have, and have waited for their records to be there too.
+const WAYS_TO_DISK: [(&str, &str); 2] = [("SHOAL_CHECKPOINT_INTERVAL=1h", ""), ("", "waits")];
+
+#[test]
+fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
+    for (settings, habit) in WAYS_TO_DISK {
+        for mistake in ["forgets_position", "forgets_speed commits_first"] {
+            let habits = format!("{mistake} {habit}");
+            let site = c().fail_for_good(&format!("CRASHES=17 {settings}"), &habits);
+            assert_failed(&c().resume(&site, &habits), REFUSAL);
+        }
+    }
+}
+
+#[test]
+fn a_job_that_resumes_rehearses_as_many_steps_as_the_difference_took() {
+    let habits = "forgets_late commits_first";
+    let site = c().fail_for_good("CRASHES=20 SHOAL_CHECKPOINT_INTERVAL=1h", habits);
+    assert_failed(&c().resume(&site, habits), REFUSAL);
+}
+
+#[test]
+fn a_right_job_that_resumes_repeats_no_step() {
+    for (settings, habit) in WAYS_TO_DISK {
+        let site = c().fail_for_good(&format!("CRASHES=17 {settings}"), habit);
+        site.shell("ls saved/*/3-*/steps-0");
+        let run = c().resume(&site, habit);
+        assert!(run.status.success() && !run.stderr.contains(RESTART), "{run}");
+        assert_eq!(run.value("result"), c().run("", "").value("result"));
+    }
+}
+
+#[test]
+fn a_job_that_resumes_repeats_no_step_without_a_whole_record_though_it_has_a_timer() {
+    let (stopped, damaged) = (Site::new(), c().fail_for_good("CRASHES=17", "timer waits"));
+    assert!(c().run_in(&stopped, "", "STOP=15", "timer waits").status.success());
+    damaged.shell("truncate -cs -1 saved/*/3-*/steps-*");
+    for site in [stopped, damaged] {
+        let run = c().resume(&site, "timer waits");
+        assert!(run.status.success() && !run.stderr.contains(RESTART), "{run}");
+    }
+}
+
+#[test]
+fn neither_a_timer_nor_another_input_has_a_job_refused_that_resumes() {
+    for (setting, habits) in [("", "timer waits"), ("RAIN=2", "waits"), ("RAIN=2", "commits_first waits")] {
+        let site = c().fail_for_good("CRASHES=17", habits);
+        let run = c().run_in(&site, "", &format!("SHOAL_RESUME=on {setting}"), habits);
+        assert!(run.status.success() && run.stderr.contains("to check the recovery from"), "{run}");
+    }
 }
 
 #[test]

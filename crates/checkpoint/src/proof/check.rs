@@ -10,6 +10,10 @@ use super::record::{Lessons, Look, Moment, Record, Trial};
 #[derive(Default)]
 pub struct Check {
     pub record: Record,
+    /// Whether an earlier job has made that. Its inputs, build or processors may have been others.
+    pub is_inherited: bool,
+    /// The most arrays that have differed at one look, and the depth of the first such look.
+    widest: (usize, u64),
     /// The arrays as the checkpoint has them.
     committed: BTreeMap<String, Digest>,
     /// The places in the record of the looks that this pass has yet to reach.
@@ -172,6 +176,15 @@ impl Check {
         {
             (self.deepest, self.is_paired_by_count) = (Some((place, Look { moment, arrays })), is_by_count);
         }
+        let differing = self.finding(&BTreeSet::new(), false).suspects.len();
+        if differing > self.widest.0 {
+            self.widest = (differing, self.depth());
+        }
+    }
+
+    /// How many changes of a counter it has taken for all the differences to show.
+    pub fn depth_of_differences(&self) -> u64 {
+        self.widest.1
     }
 
     /// The arrays whose changing has been compared. One that stood still says nothing of the steps that change it.

@@ -6,6 +6,7 @@
 //! passes see the same as it, the model has state that it has not protected.
 //!
 //! A fault that comes too early for a record is followed by a *rehearsal*: all start again on purpose after the next commit.
+//! So is a job that resumes from disk, if it differs from the record that the earlier job has left there.
 //! Nothing from before the latest commit is ever repeated.
 
 mod budget;
@@ -32,11 +33,13 @@ use self::counters::{Counter, Find};
 use self::digest::Digest;
 use self::known::Known;
 use self::limits::{POSTPONEMENTS, REHEARSALS};
+pub use self::record::record_for_disk;
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
 use self::shake::Shaker;
 use self::verdict::{Verdict, first_of};
 pub use self::watch::{is_watching, note_race};
 use crate::checkpoints::Checkpoints;
+use crate::disk::Disk;
 use crate::error::{Error, ErrorKind, Result};
 use crate::image::{Image, Label};
 use crate::{announce, first_rank};
@@ -73,11 +76,17 @@ pub(crate) struct Proof<'job> {
     awaited: BTreeMap<String, Digest>,
     /// How often the rehearsal may yet be put off for them.
     postponements: u32,
+    /// The changes of a counter that it waits for too.
+    awaited_depth: u64,
+    /// Whether the record has just come to cover a whole step, and so is worth its place on disk.
+    is_record_new: bool,
 }
 
 enum Stage {
     Idle,
     Recording {
+        has_step: bool,
+        /// For a short rehearsal.
         has_enough: bool,
     },
     Checking(Box<Check>),
@@ -113,12 +122,20 @@ impl<'job> Checkpoints<'job> {
     /// For a binding, before each `call` that communicates, while [`is_watching`] holds. `find` gives a protected array by its name,
     /// if that can be read. `is_quiet` says whether only this thread can be writing to the arrays.
     pub fn before_call(&mut self, call: &str, find: Find, is_quiet: &dyn Fn() -> bool) -> Result {
-        self.prove(|proof| proof.before_call(call, find, is_quiet))
+        self.prove(|proof| proof.before_call(call, find, is_quiet))?;
+        if let (Some(proof), Some(saver)) = (&mut self.proof, &mut self.saver)
+            && std::mem::take(&mut proof.is_record_new)
+        {
+            saver.write_record(self.latest.number, self.comm.rank());
+        }
+        Ok(())
     }
 
     /// For a binding that has named an array, and takes it to stay at `address`. Without one, it asks where the array is.
     pub fn note_place(&mut self, name: &str, address: Option<usize>) {
-        if let Some(proof) = self.proof.as_mut().filter(|it| matches!(it.stage, Stage::Checking(_))) {
+        if let Some(proof) = &mut self.proof
+            && matches!(&proof.stage, Stage::Checking(check) if !check.is_inherited)
+        {
             proof.arrays.watch_place(name, address);
         }
     }
@@ -132,8 +149,8 @@ impl<'job> Checkpoints<'job> {
 }
 
 impl<'job> Proof<'job> {
-    /// For a pass that starts from `image`, if any. All ranks call it.
-    pub fn begin(comm: &Communicator<'job>, image: Option<&Image>) -> Result<Self> {
+    /// For a pass that starts from `image`, if any. An earlier job may have left its record on `disk`. All ranks call it.
+    pub fn begin(comm: &Communicator<'job>, image: Option<&Image>, disk: Option<&Disk>) -> Result<Self> {
         let proving = Settings::from_env().map_or(Proving::On, |settings| settings.proving);
         let mut lessons = Lessons::load().map_err(shelf_error)?;
         let records = Records::open().map_err(shelf_error)?;
@@ -171,21 +188,32 @@ impl<'job> Proof<'job> {
             may_recommit: true,
             awaited: BTreeMap::new(),
             postponements: 0,
+            awaited_depth: 0,
+            is_record_new: false,
         };
         if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
             proof.say(&format!("starting again from checkpoint {}, {cause}", proof.number));
         }
-        // A job that resumes has no record, and its user expects no step to be repeated.
-        if let Some(image) = image.filter(|_| is_on && link::pass() > 0) {
-            proof.begin_check(record.unwrap_or_default(), image)?;
+        let Some(image) = image.filter(|_| is_on) else { return Ok(proof) };
+        if link::pass() > 0 {
+            proof.begin_check(record.unwrap_or_default(), image, false)?;
+            return Ok(proof);
+        }
+        // Without a record the earlier job may have ended at its commit, and then its user expects no step to be repeated.
+        let record =
+            disk.and_then(|disk| Record::from_disk(&disk.read_steps(image.header.label, comm.rank())?));
+        if first_rank(comm, record.is_some())?.is_some() {
+            proof.begin_check(record.unwrap_or_default(), image, true)?;
         }
         Ok(proof)
     }
 
-    fn begin_check(&mut self, record: Record, image: &Image) -> Result {
+    fn begin_check(&mut self, record: Record, image: &Image, is_inherited: bool) -> Result {
         self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
         self.counters = record.preface.counters.clone();
-        self.stage = Stage::Checking(Box::new(Check::new(record, known::digests_of(image))));
+        let mut check = Check::new(record, known::digests_of(image));
+        check.is_inherited = is_inherited;
+        self.stage = Stage::Checking(Box::new(check));
         watch::set(true);
         self.get_ready_if_done()
     }
@@ -197,8 +225,11 @@ impl<'job> Proof<'job> {
         }
         let look = Look { moment, arrays: self.arrays.digests(find) };
         self.awaited.retain(|name, then| look.arrays.get(name).is_some_and(|now| now.has_bytes_of(then)));
-        if let Stage::Recording { has_enough } = &mut self.stage {
-            *has_enough |= look.moment.is_enough() && self.awaited.is_empty();
+        if let Stage::Recording { has_step, has_enough } = &mut self.stage
+            && look.moment.is_enough()
+        {
+            self.is_record_new = !std::mem::replace(has_step, true);
+            *has_enough |= self.awaited.is_empty() && look.moment.depth() >= self.awaited_depth;
         }
         self.records.add(&look);
     }
@@ -250,12 +281,15 @@ impl<'job> Proof<'job> {
 
     /// For a commit of `regions` that has become checkpoint `label`.
     pub fn leave_commit(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Result {
-        (self.number, self.calls) = (label.number, 0);
+        (self.number, self.calls, self.is_record_new) = (label.number, 0, false);
         if let Stage::Recommitting(mut check) = std::mem::replace(&mut self.stage, Stage::Idle) {
-            check.record.preface.label = label;
-            self.records.begin(&check.record.preface);
-            for look in &check.record.looks {
-                self.records.add(look);
+            // A recovery would refuse the model for a difference from the record.
+            if !check.is_inherited {
+                check.record.preface.label = label;
+                self.records.begin(&check.record.preface);
+                for look in &check.record.looks {
+                    self.records.add(look);
+                }
             }
             self.stage = Stage::Checking(check);
             return Ok(());
@@ -264,6 +298,7 @@ impl<'job> Proof<'job> {
         let is_asked = self.is_rehearsal_asked && self.lessons.rehearsals < REHEARSALS;
         if !matches!(self.due, Some(Rehearsal::Short(_))) {
             self.awaited.clear();
+            self.awaited_depth = 0;
         }
         self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
         self.rehearsal = self.rehearsal.or(self.moving.is_some().then_some(Rehearsal::Move));
@@ -273,7 +308,7 @@ impl<'job> Proof<'job> {
             return Ok(());
         }
         self.counters = counters::choose(&self.arrays.heads, &before);
-        self.stage = Stage::Recording { has_enough: false };
+        self.stage = Stage::Recording { has_step: false, has_enough: false };
         watch::set(!self.counters.is_empty());
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
         // The pass after a move is checked like that after a fault.
@@ -288,7 +323,7 @@ impl<'job> Proof<'job> {
         watch::set(false);
         match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Checking(check) => self.judge(*check, None)?,
-            Stage::Recording { has_enough }
+            Stage::Recording { has_enough, .. }
                 if self.rehearsal == Some(Rehearsal::Asked)
                     && first_rank(&self.comm, has_enough)?.is_some() =>
             {
@@ -396,6 +431,15 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
+        if check.is_inherited {
+            if let Some((warning, depth)) =
+                verdict::of_inherited(&self.comm, &check, watch::is_race(&self.lessons))?
+            {
+                self.say(&warning);
+                (self.due, self.awaited_depth) = (Some(Rehearsal::Short(self.number)), depth);
+            }
+            return Ok(());
+        }
         let freed = self.arrays.take_freed();
         // At its end a model may free what it likes.
         if let Some(arrays) = &arrays {

@@ -116,6 +116,10 @@ pub struct Lessons {
 }
 
 const LESSONS: &str = "proof-lessons";
+const RECORDS: [&str; 2] = ["proof-even", "proof-odd"];
+
+/// The first byte of a record on disk. Any change to what a record holds needs a new one, so that other releases ignore it.
+const FORMAT: u8 = 1;
 
 fn contents(file: &File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.metadata()?.len() as usize];
@@ -124,6 +128,33 @@ fn contents(file: &File) -> io::Result<Vec<u8>> {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_allocvec(value).expect("it is plain data")
+}
+
+impl Record {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (preface, mut rest) = postcard::take_from_bytes(bytes).ok()?;
+        let mut looks = Vec::new();
+        while let Ok((look, after)) = postcard::take_from_bytes(rest) {
+            looks.push(look);
+            rest = after;
+        }
+        Some(Self { preface, looks })
+    }
+
+    /// Reads what [`record_for_disk`] has given an earlier job.
+    pub fn from_disk(bytes: &[u8]) -> Option<Self> {
+        let mut record = Self::decode(bytes.strip_prefix(&[FORMAT])?)?;
+        record.preface.rehearsal = None;
+        Some(record)
+    }
+}
+
+/// This rank's record of checkpoint `number`, if it has one of a whole step. A model or its keeper may ask.
+pub fn record_for_disk(number: u64) -> Option<Vec<u8>> {
+    let bytes = contents(&shelf::get(RECORDS[number as usize % 2]).ok()??).ok()?;
+    let Record { preface, looks } = Record::decode(&bytes)?;
+    (preface.label.number == number && looks.last()?.moment.is_enough())
+        .then(|| [&[FORMAT], &*bytes].concat())
 }
 
 impl Lessons {
@@ -147,18 +178,12 @@ pub struct Records {
 impl Records {
     pub fn open() -> io::Result<Self> {
         let open = |name| shelf::get(name)?.map_or_else(|| shelf::make(name), Ok).map(Checked::new);
-        Ok(Self { files: [open("proof-even")?, open("proof-odd")?], end: None })
+        Ok(Self { files: [open(RECORDS[0])?, open(RECORDS[1])?], end: None })
     }
 
     pub fn find(&self, label: Label) -> io::Result<Option<Record>> {
         let bytes = contents(self.files[label.number as usize % 2].get()?)?;
-        let Ok((preface, mut rest)) = postcard::take_from_bytes::<Preface>(&bytes) else { return Ok(None) };
-        let mut looks = Vec::new();
-        while let Ok((look, after)) = postcard::take_from_bytes(rest) {
-            looks.push(look);
-            rest = after;
-        }
-        Ok((preface.label == label).then_some(Record { preface, looks }))
+        Ok(Record::decode(&bytes).filter(|it| it.preface.label == label))
     }
 
     /// A record that cannot be written, as under `ulimit -f`, only ends early.

@@ -6,7 +6,7 @@ use shoal::{Communicator, InPlace, Operation, link};
 
 use super::check::Check;
 use super::digest::Digest;
-use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE};
+use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE, ENOUGH_CHANGES};
 use super::record::{Lessons, Rehearsal};
 use crate::error::{Result, fail};
 use crate::image::checksum;
@@ -33,6 +33,7 @@ fn missing_passes(lessons: &Lessons, is_race: bool) -> u32 {
 pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
     let runs_on = u32::from(is_race && check.depth() < CHANGES_IN_A_RACE);
     !lessons.is_erratic
+        && !check.is_inherited
         && missing_passes(lessons, is_race) > runs_on
         && !check.finding(&lessons.varying, is_race).suspects.is_empty()
 }
@@ -127,6 +128,24 @@ pub fn has_tried_all_ranks(
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     lessons.has_tried_all_ranks = any != [0, 1];
     Ok(lessons.has_tried_all_ranks)
+}
+
+/// Ends a check against an earlier job's record. If that differs, it returns a warning, and the depth that a rehearsal needs to
+/// tell whether the model is at fault. All ranks call it.
+pub fn of_inherited(comm: &Communicator, check: &Check, is_race: bool) -> Result<Option<(String, u64)>> {
+    let suspects = check.finding(&BTreeSet::new(), is_race).suspects;
+    let own = (!suspects.is_empty() && check.depth() >= ENOUGH_CHANGES).then(|| {
+        format!(
+            "warning: rank {} has other values in {} {} than the job had that saved this checkpoint. Timers and changed \
+             inputs do that, but so does state that is not protected, so a rehearsal follows the next commit",
+            comm.rank(),
+            listed(&suspects),
+            check.whereabouts()
+        )
+    });
+    let depth = if own.is_some() { check.depth_of_differences() } else { 0 };
+    let depth = comm.allreduce_one(depth, Operation::Max)?;
+    Ok(first_of(comm, own)?.map(|warning| (warning, depth)))
 }
 
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.

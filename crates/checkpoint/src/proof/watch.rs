@@ -63,7 +63,7 @@ impl Proof<'_> {
         if !changed.is_empty() && is_quiet() {
             self.record(Moment::Call(changed, call.into()), find);
         }
-        if let (Stage::Recording { has_enough: true }, Some(Rehearsal::Short(_) | Rehearsal::Move)) =
+        if let (Stage::Recording { has_enough: true, .. }, Some(Rehearsal::Short(_) | Rehearsal::Move)) =
             (&self.stage, self.rehearsal)
         {
             let is_first = self.readiness.is_none();
