@@ -61,13 +61,19 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 - State that changed once, before the checkpoint, if the fault left no record. The rehearsal that follows compares two passes that both lack it.
 - State that only the lost node's ranks had, and that changed once, before the checkpoint. Their records went with their keepers.
   If it changes all the time it is found: the first such recovery of a job is rehearsed, unless an earlier check had every rank's record. That costs one start in a job's life.
-- State that only some ranks had, even if it changes all the time, if their records end before it has acted while another rank's goes on. An array counts as tried once any rank has seen it change.
-  A sweep of 7 faults, 6 shapes of loop and 3 mistakes met that in 3 of 126 jobs, each after a crash one step past a commit. The other 123 were refused, and 42 right models passed (measured).
-  [A patch](lagging-rank.patch) counts such a rank as one without a record, which costs a job at most one more start. With it those three jobs are refused, and the known case's `alone` is no longer wrong.
-  It is not applied, since it is not proved. Of the 353 tests of recovery about 245 ran and passed, at a load of up to 400. Two with 100 crashes each failed, and the run was ended before it printed why. Their limit of 400 s is the first suspect. Run those on a quiet machine, and then the rest.
 - Anything, if the fault left no record and the run ends before a rehearsal. Starting again at the end would write the results twice, so Shoal only warns.
-- A new job that resumes from the disk. A chain of jobs repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
+- A new job that resumes one which had stopped at its commit. Such a chain repeats no step today, and a rehearsal would. Give one of them `--rehearse`.
+  [Other resumed jobs are checked](resumed-jobs.md).
 - A model whose large arrays differ from run to run, and the differences that are excused. Each prints a warning.
+
+[What is left, and why](blind-spots.md) sorts these by whether any check could see them.
+
+## A rank that lagged
+
+A sweep of 7 faults, 6 shapes of loop and 3 mistakes found 3 of 126 jobs wrong, each after a crash one step past a commit (measured). The forgetful rank's record ended before its state had acted, while another's went on, and an array counted as tried once any rank had seen it change.
+Such a rank now counts as one without a record, which costs a job at most one more start. Those three jobs are refused.
+
+That cannot make the tests that expect no further start depend on timing. A rank needs only its first look, at the start of the second step. The crashing rank has finished that step's reduction, so all ranks have taken that look. The budget always covers two.
 
 ## Trying to close those
 
@@ -76,15 +82,12 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 | An array has moved, and its old block has a new owner | During a check, see the program's `free`, and each `realloc` that moves a block. At first any `realloc` counted, which refused a right model. Refuse a freed array that stands still, or whose difference would be excused | Built. A model of 20 steps gave 31607 and 1000 for 2000, and is now refused. One that gets the same block back still passes. It costs a system call for each `free`, from a recovery until its next commit |
 | The same, but nothing is freed, as with static arrays | None. A place that the model has left, and that varies, is a protected timer beside state that reaches no protected array | Cannot be told |
 | A job that resumes | Rehearse two steps after its first commit: [one line](rehearse-on-resuming.patch) | Built, and not adopted. See below |
-| State that acts late in an interval | Rehearse a whole interval after a job's first recovery | Not built. That recovery would repeat an interval more, and a forcing that is read once a day still escapes commits that come each hour |
+| State that acts late in an interval | Rehearse a whole interval after a job's first recovery | [Built, and not adopted](blind-spots.md). That recovery would repeat an interval more, and a forcing that is read once a day still escapes commits that come each hour |
 | A fault just after a commit, or after the last | A check after the fault cannot help, since every process that had the state is dead. Only replay, or a rehearsal before any fault, has something to compare | Not built. A rehearsal by default would refuse models that run right without faults, and repeat output in every job |
 
 **Rehearsing on resuming** refuses a model that reads on in its forcing. But it repeats two steps in a job that has met no fault, so a chain of jobs that appends to a series, and is right today, would get records twice with status 0.
 It also refused a right model whose array grows in the resumed job, and five aborted jobs of one commit each left five checkpoints, since each kept its origin for a check that never came.
-The safe form rehearses only if the earlier job had stepped on from that checkpoint, since those steps are repeated anyway. That takes a mark on the disk, and was not built.
-
-**What would close the rest** is a *probe*: a second process for each rank, started from a checkpoint while the first waits, whose files are all drafts and whose output is dropped. It could replay an interval and leave no trace.
-It needs twice the memory, a keeper that serves two models, and drafts for MPI's files and for commands.
+[The safe form](resumed-jobs.md) rehearses only if the job differs from steps that the earlier one had made.
 
 ## Whom it refuses wrongly
 
