@@ -27,6 +27,7 @@ Gathering the records on one rank would save the files, but is about a gigabyte 
 - **A job that stops at its commit must leave no record.** A Fortran loop counts once more as it ends, and the output that follows may change a timer. So a record counts only from two changes of a counter.
 - **A model that commits at the top of its loop** carries the record over to its new checkpoint. An earlier job's must not get onto the keeper's shelf that way, where the next fault would refuse the model for its new input.
 - **A check watches for arrays that are freed,** and refuses those. A job that resumes leaves that to the rehearsal.
+- **A first version judged only differences after two changes.** A sweep of 29 habits, with two faults each, showed that a model which lags by a step, and differs only at the first look, then passed. None of its 38 right jobs was refused, and only the two with timers started again (measured).
 
 ## What it costs a right model, and what it misses
 

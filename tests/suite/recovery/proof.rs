@@ -268,7 +268,7 @@ const WAYS_TO_DISK: [(&str, &str); 2] = [("SHOAL_CHECKPOINT_INTERVAL=1h", ""), (
 #[test]
 fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
     for (settings, habit) in WAYS_TO_DISK {
-        for mistake in ["forgets_position", "forgets_speed commits_first"] {
+        for mistake in ["forgets_position", "forgets_speed commits_first", "leaps"] {
             let habits = format!("{mistake} {habit}");
             let site = c().fail_for_good(&format!("CRASHES=17 {settings}"), &habits);
             assert_failed(&c().resume(&site, &habits), REFUSAL);

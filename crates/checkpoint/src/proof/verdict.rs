@@ -6,7 +6,7 @@ use shoal::{Communicator, InPlace, Operation, link};
 
 use super::check::Check;
 use super::digest::Digest;
-use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE, ENOUGH_CHANGES};
+use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RACE};
 use super::record::{Lessons, Rehearsal};
 use crate::error::{Result, fail};
 use crate::image::checksum;
@@ -134,7 +134,7 @@ pub fn has_tried_all_ranks(
 /// tell whether the model is at fault. All ranks call it.
 pub fn of_inherited(comm: &Communicator, check: &Check, is_race: bool) -> Result<Option<(String, u64)>> {
     let suspects = check.finding(&BTreeSet::new(), is_race).suspects;
-    let own = (!suspects.is_empty() && check.depth() >= ENOUGH_CHANGES).then(|| {
+    let own = (!suspects.is_empty()).then(|| {
         format!(
             "warning: rank {} has other values in {} {} than the job had that saved this checkpoint. Timers and changed \
              inputs do that, but so does state that is not protected, so a rehearsal follows the next commit",
