@@ -17,7 +17,7 @@ The rehearsal is as long as the difference took to show. With two steps only, a 
 
 Each rank writes `steps-RANK` in the checkpoint's folder: after two steps, so that a job which is killed whole leaves one, again at the next commit, and in a rescue.
 It is not synced, and has a checksum and a format number. One that is missing, damaged or of another release is ignored, so the images and the mark are as they were, and versions 1 and 2 resume unchecked.
-The write counts as a part of the checkpoint's own, since a folder that gains a file as it is removed would stay.
+A checkpoint does not wait for it to count, but the next write does, since a folder that gains a file as it is removed would stay.
 
 **The cost** is a second small file for each rank and checkpoint on disk, which is one in ten minutes by default. It was not timed on a parallel file system.
 Gathering the records on one rank would save the files, but is about a gigabyte at 196,608 ranks (reckoned), and a rescue cannot send.

@@ -57,7 +57,7 @@ pub struct Saver {
     work: Work,
     /// The pending write is of an earlier pass.
     was_interrupted: bool,
-    /// The write of a record. It counts as a part of the checkpoint's, so that no folder is removed under it.
+    /// The write of a record. Whatever leads to the removal of its folder waits for it.
     recording: Option<Task>,
     tidying: Option<Task>,
     /// Rank 0 takes the hold. So does the last rank, for while rank 0 is being replaced.
@@ -359,7 +359,8 @@ impl Saver {
         let ranks_from_here = comm.size() - comm.rank();
         let ranks_from_error = if error.is_some() { ranks_from_here } else { 0 };
         let mut facts = [
-            is_writing | is_recording,
+            is_writing,
+            is_recording,
             is_counting,
             is_tidying,
             is_counted.into(),
@@ -367,14 +368,19 @@ impl Saver {
             ranks_from_error,
         ];
         comm.allreduce(InPlace, &mut facts, Operation::Max)?;
-        let [is_writing, is_counting, is_tidying, is_counted, any_flag, any_error] = facts.map(|it| it > 0);
+        let [is_writing, is_recording, is_counting, is_tidying, is_counted, any_flag, any_error] =
+            facts.map(|it| it > 0);
         let [.., ranks_from_first_error] = facts;
 
         if !is_writing {
             self.work.hope = None;
         }
-        let Some(label) = self.ledger.pending.filter(|_| !is_writing && !is_counting) else {
-            return Ok(Review { is_idle: !(is_writing || is_counting || is_tidying), any_flag });
+        let is_decided = !is_writing && !is_counting && (is_counted || !is_recording);
+        let Some(label) = self.ledger.pending.filter(|_| is_decided) else {
+            return Ok(Review {
+                is_idle: !(is_writing || is_recording || is_counting || is_tidying),
+                any_flag,
+            });
         };
         let has_failed = !is_counted && (any_error || !self.was_interrupted);
         self.change(|ledger| {
