@@ -73,6 +73,9 @@ In the last row, which runs for 6 s, that fits the records that the first three 
 A sweep of 7 faults, 6 shapes of loop and 3 mistakes found 3 of 126 jobs wrong, each after a crash one step past a commit (measured). The forgetful rank's record ended before its state had acted, while another's went on, and an array counted as tried once any rank had seen it change.
 Such a rank now counts as one without a record, which costs a job at most one more start. Those three jobs are refused.
 
+The first form of that passed 348 of the 349 tests of recovery, the two with 100 crashes among them, at loads of 50 to 250. In the other, rank 0 crashes at a commit while the rest run on to the next, and appends to a pipe. It was now rehearsed in 25 runs of 25, and wrote ten records twice.
+But its only array is the same on all ranks, before and after, so the others' records had compared it. Such an array no longer counts. A model with arrays of its own that appends does get records twice there, as it always did if its ranks wait for each other.
+
 That cannot make the tests that expect no further start depend on timing. A rank needs only its first look, at the start of the second step. The crashing rank has finished that step's reduction, so all ranks have taken that look. The budget always covers two.
 
 ## Trying to close those

@@ -15,7 +15,7 @@ pub struct Check {
     /// The most arrays that have differed at one look, and the depth of the first such look.
     widest: (usize, u64),
     /// The arrays as the checkpoint has them.
-    committed: BTreeMap<String, Digest>,
+    pub committed: BTreeMap<String, Digest>,
     /// The places in the record of the looks that this pass has yet to reach.
     ahead: Vec<usize>,
     /// The place of the one that shows most, of those that it has reached, and what this pass had then.

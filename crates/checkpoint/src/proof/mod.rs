@@ -450,15 +450,15 @@ impl<'job> Proof<'job> {
         let (mut verdict, warning) = verdict::reach(&self.comm, &check, &mut self.lessons, &names, is_race)?;
         if matches!(verdict, Verdict::Proved | Verdict::Open { .. }) && !self.lessons.is_erratic {
             self.lessons.exercised.extend(check.exercised());
-            self.awaited = arrays.unwrap_or_default();
-            let changed = check.changed(&self.awaited);
-            let untried = verdict::untried(&self.comm, &self.lessons, changed.clone())?;
+            let arrays = arrays.unwrap_or_default();
+            let untried = verdict::untried(&self.comm, &self.lessons, check.changed(&arrays))?;
+            self.awaited = arrays.clone();
             self.awaited.retain(|name, _| untried.contains(name));
             if first_rank(&self.comm, !untried.is_empty())?.is_some() && matches!(verdict, Verdict::Proved) {
                 (verdict, self.postponements) = (Verdict::Open { needs_commit: false }, POSTPONEMENTS);
             }
             if matches!(verdict, Verdict::Proved)
-                && !verdict::has_tried_all_ranks(&self.comm, &check, &changed, &mut self.lessons)?
+                && !verdict::has_tried_all_ranks(&self.comm, &check, &arrays, &mut self.lessons)?
             {
                 verdict = Verdict::Open { needs_commit: false };
             }

@@ -111,19 +111,40 @@ pub fn refuse_abandoned(
     }
 }
 
-/// For a check that has found nothing. A spare has no record, and a rank that lagged has one that ends before some of its arrays
-/// `changed`. Either may be the only one to forget something. So one check in a job's life must be without such a rank, or be a
+/// Whether this rank's record ends before one of its `arrays` has changed. One that is the same on all ranks, at this commit and
+/// at the checkpoint, has been compared on another. All ranks call it.
+fn has_lagged(
+    comm: &Communicator,
+    check: &Check,
+    arrays: &BTreeMap<String, Digest>,
+    lessons: &Lessons,
+) -> Result<bool> {
+    let tried = &(&lessons.exercised | &lessons.varying) | &check.touched();
+    let mut untried = &check.changed(arrays) - &tried;
+    for_each_key(comm, &untried.clone(), |wanted| {
+        let values =
+            arrays.iter().find(|it| key(it.0) == wanted).map(|(name, now)| (check.committed.get(name), now));
+        let own = checksum(&postcard::to_allocvec(&values).expect("it is plain data"));
+        let mut extremes = [own, !own];
+        comm.allreduce(InPlace, &mut extremes, Operation::Max)?;
+        untried.retain(|name| key(name) != wanted || extremes[0] != !extremes[1]);
+        Ok(())
+    })?;
+    Ok(!untried.is_empty() && check.record.preface.rehearsal.is_none())
+}
+
+/// For a check that has found nothing, by a commit of `arrays`. A spare has no record, and a rank that lagged has too short a
+/// one. Either may be the only one to forget something. So one check in a job's life must be without such a rank, or be a
 /// rehearsal. All ranks call it.
 pub fn has_tried_all_ranks(
     comm: &Communicator,
     check: &Check,
-    changed: &BTreeSet<String>,
+    arrays: &BTreeMap<String, Digest>,
     lessons: &mut Lessons,
 ) -> Result<bool> {
     // A commit at the top of the loop gives even an empty record a label, but leaves its origin alone.
     let has_lost_record = link::has_spare_keeper() && check.record.preface.origin.number == 0;
-    let tried = &(&lessons.exercised | &lessons.varying) | &check.touched();
-    let has_lagged = check.record.preface.rehearsal.is_none() && !changed.is_subset(&tried);
+    let has_lagged = has_lagged(comm, check, arrays, lessons)?;
     let mut any = [lessons.has_tried_all_ranks, has_lost_record || has_lagged].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     lessons.has_tried_all_ranks = any != [0, 1];
