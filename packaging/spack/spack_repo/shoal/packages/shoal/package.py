@@ -1,4 +1,4 @@
-"""Shoal for Spack 1.x, as a provider of `mpi`: `spack repo add packaging/spack/spack_repo/shoal`, and then `spack install shoal`."""
+"""Shoal for Spack 1.x, as an `mpi`: `spack repo add packaging/spack/spack_repo/shoal`, and then `spack install shoal`."""
 
 from pathlib import Path
 
