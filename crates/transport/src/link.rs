@@ -189,6 +189,11 @@ pub trait Link {
     }
     /// Has a stream send a lost packet again after as little as `timeout`, if it can.
     fn hasten_resending(&mut self, _stream: &mut Self::Stream, _timeout: Duration) {}
+    /// Says whether a stream's writes may wait, and share a packet, while an earlier short packet is unacknowledged. If not, those
+    /// that wait leave now.
+    fn merge_writes(&mut self, _stream: &mut Self::Stream, _is_wanted: bool) {}
+    /// Has this host acknowledge what has been read from a stream, without waiting for an answer to ride on.
+    fn acknowledge_now(&mut self, _stream: &mut Self::Stream) {}
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.

@@ -182,6 +182,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn send_held(&mut self) {
         self.batches.burst.is_ended = true;
+        self.end_run();
         self.send_batches();
     }
 
@@ -239,6 +240,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if self.batches.due.take().is_some() {
             self.set_alarm();
         }
+        self.end_run();
         let mut open = mem::take(&mut self.batches.open);
         for batch in open.drain(..) {
             self.send_batch(batch);

@@ -39,6 +39,8 @@ pub(super) struct Connection<S> {
     pub has_heard: bool,
     /// Whether its rate is limited, to make way for another.
     pub is_yielding: bool,
+    /// Whether the kernel [merges](super::merging) its writes.
+    pub is_merging: bool,
     /// How much the peer's host had taken by the last receipt, if more was on its way.
     in_flight_from: Option<u64>,
     /// Whether the last two receipts have found the same bytes on their way.
@@ -83,6 +85,7 @@ impl<S> Connection<S> {
             written_bytes: 0,
             has_heard: false,
             is_yielding: false,
+            is_merging: false,
             in_flight_from: None,
             is_unanswered: false,
             is_initiator: greeting.is_initiator,

@@ -335,6 +335,13 @@ pub const BURST_GAP: Duration = Duration::from_micros(15);
 pub const LONGEST_HOLD: Duration = Duration::from_micros(200);
 /// The largest frame that is held. For a larger one the copy takes longer than the rest of the write.
 pub const HELD_FRAME_BYTES: usize = 32 << 10;
+
+/// The kernel may merge the writes that follow so many in a row to one peer.
+pub const RUN_FRAMES: u32 = 8;
+/// The longest pause between two writes of such a run. A program that takes longer is computing.
+pub const RUN_GAP: Duration = Duration::from_micros(5);
+/// The largest frame of a run. Two of them fit a jumbo packet.
+pub const MERGED_FRAME_BYTES: usize = 4 << 10;
 /// A batch leaves once it has so many frames, or its records come to this much.
 pub const BATCH_FRAMES: u32 = 128;
 /// See [`BATCH_FRAMES`].

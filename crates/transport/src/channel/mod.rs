@@ -23,6 +23,7 @@ mod intake;
 pub mod limits;
 mod link_tests;
 mod loss_timer;
+mod merging;
 mod outbox;
 mod path;
 mod reach;
@@ -67,6 +68,7 @@ use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
 use self::link_tests::{LinkTests, SharedTests};
 use self::loss_timer::LossClock;
 pub use self::loss_timer::Losses;
+use self::merging::{Run, may_be_merged};
 use self::outbox::Store;
 pub use self::path::Path;
 use self::path::SharedAdvice;
@@ -226,6 +228,7 @@ pub struct Channels<L: Link, C> {
     turns: Turns,
     intake: Intake,
     batches: Batches,
+    run: Option<Run>,
     forwarding: Forwarding,
     acks_due: Vec<Route>,
     /// How many more datagrams may be read before the next `gather`.
@@ -324,6 +327,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             turns: Turns::default(),
             intake: Intake::default(),
             batches: Batches::default(),
+            run: None,
             forwarding: Forwarding::default(),
             acks_due: Vec::new(),
             datagrams_due: 0,
@@ -354,7 +358,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
     pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
-        if !self.try_hold_answer(route, header, payload) {
+        if self.try_hold_answer(route, header, payload) {
+            return;
+        }
+        if may_be_merged(route, header) {
+            self.send_in_run(route, header, payload);
+        } else {
             self.send_from(route, header, payload, None);
         }
     }
@@ -368,6 +377,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         payload: Span,
         source: Option<(Transfer, At<Region>)>,
     ) -> bool {
+        self.end_run();
         self.make_way(route);
         self.update_or_open(route, |channel, cx| channel.send(cx, header, payload, source, Writing::Now))
             == Some(true)

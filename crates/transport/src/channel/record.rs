@@ -20,6 +20,8 @@ pub const YIELD: u32 = 16;
 pub const DATAGRAM: u32 = 32;
 /// Its sender has needed the connection's copy of a datagram.
 pub const MISSED: u32 = 64;
+/// Later records may wait in its sender's socket until this one's packet is acknowledged.
+pub const MERGING: u32 = 128;
 /// Its sender has more peers than it may have connections, and wants short frames forwarded.
 pub const OVERFLOWING: u32 = 1 << 16;
 

@@ -21,7 +21,7 @@ use super::limits::{
 };
 use super::outbox::Outbox;
 use super::path::Path;
-use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MISSED, OVERFLOWING, Prefix, YIELD, is_before};
+use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MERGING, MISSED, OVERFLOWING, Prefix, YIELD, is_before};
 use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
@@ -52,6 +52,8 @@ pub(super) enum Wait {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Writing {
     Now,
+    /// Now, and the kernel may [merge](super::merging) those that follow.
+    Merged,
     /// With those that follow it, when the channel is next flushed.
     Later,
 }
@@ -201,7 +203,7 @@ impl<S> Channel<S> {
             return false;
         }
         let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
-        let flags = if should_ask { ACK_NOW } else { 0 };
+        let flags = if should_ask { ACK_NOW } else { 0 } | if writing == Writing::Merged { MERGING } else { 0 };
         self.note_sending(&mut cx.uses);
         cx.expects_datagram &= self.route.lane == Lane::Bulk;
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
@@ -211,13 +213,18 @@ impl<S> Channel<S> {
         let Some(open) = self
             .connection
             .as_mut()
-            .filter(|open| writing == Writing::Now && !open.has_unwritten_frames(&self.outbox))
+            .filter(|open| writing != Writing::Later && !open.has_unwritten_frames(&self.outbox))
         else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
             return false;
         };
         // The copy comes second, so that it delays nothing.
         let is_written = open.is_proved() && open.write_directly(&mut cx.link, &prefix, payload);
+        // Only behind a record that says so. A relay would acknowledge that when it pleased.
+        if writing == Writing::Merged && is_written && !open.is_merging && !open.path.is_relayed() {
+            cx.link.merge_writes(&mut open.stream, true);
+            open.is_merging = true;
+        }
         // RDMA's pool is often full, and takes the rest within microseconds.
         let may_stay = is_written || open.is_proved() && open.path == Path::Direct && cx.link.has_rdma();
         let source = source.filter(|(_, At(region, _))| may_stay && !region.is_scattered());
@@ -372,6 +379,9 @@ impl<S> Channel<S> {
             // Standbys would open before the first frame's receipt comes, and replace a connection that has
             // just answered.
             self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
+        }
+        if flags & MERGING != 0 {
+            cx.link.acknowledge_now(&mut open.stream);
         }
         if flags & MISSED != 0 {
             open.datagrams.note_miss(cx.running, cx.bundles.as_deref_mut());

@@ -604,6 +604,18 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn merge_writes(&mut self, stream: &mut Self::Stream, is_wanted: bool) {
+        if let Stream::Plain(stream) = stream {
+            self.inner.merge_writes(stream, is_wanted);
+        }
+    }
+
+    fn acknowledge_now(&mut self, stream: &mut Self::Stream) {
+        if let Stream::Plain(stream) = stream {
+            self.inner.acknowledge_now(stream);
+        }
+    }
+
     fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
         if let Stream::Plain(stream) = stream {
             self.inner.limit_rate(stream, rate);

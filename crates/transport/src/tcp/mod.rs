@@ -218,6 +218,14 @@ impl Link for Tcp {
             stream.socket().and_then(|it| shoal_os::socket::set_least_retransmission_timeout(it, timeout));
     }
 
+    fn merge_writes(&mut self, stream: &mut Watched, is_wanted: bool) {
+        let _ = stream.socket().and_then(|socket| socket.set_tcp_nodelay(!is_wanted));
+    }
+
+    fn acknowledge_now(&mut self, stream: &mut Watched) {
+        let _ = stream.socket().and_then(|socket| socket.set_tcp_quickack(true));
+    }
+
     fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
         let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
     }
