@@ -337,7 +337,7 @@ pub const LONGEST_HOLD: Duration = Duration::from_micros(200);
 pub const HELD_FRAME_BYTES: usize = 32 << 10;
 
 /// The kernel may merge the writes that follow so many in a row to one peer.
-pub const RUN_FRAMES: u32 = 8;
+pub const RUN_FRAMES: u32 = 16;
 /// The longest pause between two writes of such a run. A program that takes longer is computing.
 pub const RUN_GAP: Duration = Duration::from_micros(5);
 /// The largest frame of a run. Two of them fit a jumbo packet.

@@ -2,14 +2,14 @@
 //!
 //! A blocking send is never held here: it is written before it returns. But a packet costs its sender and its receiver ten
 //! times as much as a write that only joins one. So once [`RUN_FRAMES`] have gone to one peer with no pause, their connection
-//! uses Nagle's algorithm (RFC 896). What is written while a short packet is unacknowledged then waits in the socket, where
-//! neither a pause nor the end of the process stops it.
+//! uses Nagle's algorithm (RFC 896). What is written while a short packet is unacknowledged then waits in the socket, as it
+//! would behind a full congestion window.
 //!
 //! ```text
 //! sender                                     receiver
-//! 1, 2 ... 8 (MERGING)  ------------------>  reads them, and has its host acknowledge at once
-//! 9, 10 ... 40 wait     <------------------  acknowledgement
-//! 9 to 40 (MERGING)     ------------------>
+//! 1 to 16 (MERGING)     ------------------>  reads them, and has its host acknowledge at once
+//! 17 to 40 wait         <------------------  acknowledgement
+//! 17 to 40 (MERGING)    ------------------>
 //! ```
 //!
 //! So a frame is late by at most a round trip from when its receiver reads the one before. Any other frame, a pause or a pass
@@ -44,7 +44,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn send_in_run(&mut self, route: Route, header: &Header, payload: Span) {
         self.make_way(route);
         let is_prompt = |run: &Run| run.written_at.is_none_or(|time| self.cx.clock.now() <= time + RUN_GAP);
-        let earlier = self.run.as_ref().filter(|run| run.route == route && is_prompt(run)).map(|run| run.frames);
+        let earlier =
+            self.run.as_ref().filter(|run| run.route == route && is_prompt(run)).map(|run| run.frames);
         if earlier.is_none() {
             self.end_run();
         }

@@ -21,7 +21,9 @@ use super::limits::{
 };
 use super::outbox::Outbox;
 use super::path::Path;
-use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MERGING, MISSED, OVERFLOWING, Prefix, YIELD, is_before};
+use super::record::{
+    ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MERGING, MISSED, OVERFLOWING, Prefix, YIELD, is_before,
+};
 use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
@@ -203,7 +205,8 @@ impl<S> Channel<S> {
             return false;
         }
         let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
-        let flags = if should_ask { ACK_NOW } else { 0 } | if writing == Writing::Merged { MERGING } else { 0 };
+        let flags =
+            if should_ask { ACK_NOW } else { 0 } | if writing == Writing::Merged { MERGING } else { 0 };
         self.note_sending(&mut cx.uses);
         cx.expects_datagram &= self.route.lane == Lane::Bulk;
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);

@@ -8,6 +8,7 @@ mod forwarding;
 mod full_links;
 mod in_place;
 mod link_tests;
+mod merging;
 mod reach;
 mod repairs;
 mod second_looks;

@@ -77,6 +77,7 @@ struct End {
     heard_at: Duration,
     resent_packets: u32,
     rate_limit: Option<u64>,
+    is_merging: bool,
     handshake_time: Option<Duration>,
 }
 
@@ -129,6 +130,8 @@ pub struct World {
     pub connects: usize,
     pub packets: usize,
     pub written_bytes: usize,
+    /// How often a host has been told to acknowledge at once.
+    pub prompt_acks: usize,
     ends: Vec<End>,
     agenda: BTreeMap<(Duration, u64), (usize, Happening)>,
     serial: u64,
@@ -148,6 +151,7 @@ impl World {
             connects,
             packets,
             written_bytes,
+            prompt_acks: 0,
             ends,
             agenda,
             serial,
@@ -196,6 +200,11 @@ impl World {
     /// How many open streams have a limit on their rate.
     pub fn limited_streams(&self) -> usize {
         self.ends.iter().filter(|end| end.rate_limit.is_some() && !end.is_closed).count()
+    }
+
+    /// Whether any open stream may merge its writes.
+    pub fn is_merging(&self) -> bool {
+        self.ends.iter().any(|end| end.is_merging && !end.is_closed)
     }
 
     pub fn next_time(&self) -> Option<Duration> {
@@ -452,6 +461,14 @@ impl Link for Access {
 
     fn average_round_trip(&mut self, stream: &mut usize) -> Option<Duration> {
         Some(self.0.borrow().ends[*stream].round_trip)
+    }
+
+    fn merge_writes(&mut self, stream: &mut usize, is_wanted: bool) {
+        self.0.borrow_mut().ends[*stream].is_merging = is_wanted;
+    }
+
+    fn acknowledge_now(&mut self, _: &mut usize) {
+        self.0.borrow_mut().prompt_acks += 1;
     }
 
     fn limit_rate(&mut self, stream: &mut usize, rate: Option<u64>) {
