@@ -3,6 +3,7 @@
 use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute_copy;
+use std::sync::LazyLock;
 
 use super::{DISCARD, Kernel, STORE, STORE_UNCACHED};
 use crate::racy;
@@ -15,6 +16,14 @@ const WOVEN_ROUND_BYTES: usize = 2 * ROUND_BYTES;
 const LEAST_WOVEN_BYTES: usize = 4 * WOVEN_ROUND_BYTES;
 /// How far ahead lines are asked for. The processor's own prefetcher stops at the end of each page.
 const PREFETCH_BYTES: usize = 2 << 10;
+
+/// Whether [weaving](weave) beats even the widest multiplier. It does on AMD's processors from Zen 5 on.
+static HAS_THREE_CRC_UNITS: LazyLock<bool> = LazyLock::new(|| {
+    const ZEN_5_FAMILY: u32 = 0x1a;
+    let version = __cpuid(1).eax;
+    __cpuid(0).ebx == u32::from_le_bytes(*b"Auth")
+        && (version >> 8 & 0xf) + (version >> 20 & 0xff) >= ZEN_5_FAMILY
+});
 
 #[inline(always)]
 pub fn kernel<const MODE: u8>() -> Option<Kernel> {
@@ -140,22 +149,38 @@ impl Line for [__m256i; 2] {
 #[target_feature(enable = "avx512f,vpclmulqdq")]
 unsafe fn run_512<const MODE: u8>(sum: u32, from: *const u8, to: *mut u8, bytes: usize) -> u32 {
     // SAFETY: the caller's promise.
-    unsafe { run::<__m512i, MODE>(sum, from, to, bytes) }
+    unsafe {
+        if MODE == DISCARD && bytes >= LEAST_WOVEN_BYTES && *HAS_THREE_CRC_UNITS {
+            run_woven::<__m512i>(sum, from, bytes)
+        } else {
+            run::<__m512i, MODE>(sum, from, to, bytes)
+        }
+    }
 }
 
 #[target_feature(enable = "avx2,vpclmulqdq")]
 unsafe fn run_256<const MODE: u8>(sum: u32, from: *const u8, to: *mut u8, bytes: usize) -> u32 {
     // SAFETY: the caller's promise.
     unsafe {
-        if MODE != DISCARD || bytes < LEAST_WOVEN_BYTES {
-            return run::<[__m256i; 2], MODE>(sum, from, to, bytes);
+        if MODE == DISCARD && bytes >= LEAST_WOVEN_BYTES {
+            run_woven::<[__m256i; 2]>(sum, from, bytes)
+        } else {
+            run::<[__m256i; 2], MODE>(sum, from, to, bytes)
         }
-        let start = from.addr().wrapping_neg() % LINE_BYTES;
-        let rounds = (bytes - start) / WOVEN_ROUND_BYTES;
-        let state =
-            weave::<[__m256i; 2]>(by_words::<MODE>(!sum, from, to, 0, start), from.add(start), rounds);
-        let end = start + rounds * WOVEN_ROUND_BYTES;
-        run::<[__m256i; 2], MODE>(!state, from.add(end), to, bytes - end)
+    }
+}
+
+/// # Safety
+/// As for [`run`], with at least [`LEAST_WOVEN_BYTES`].
+#[inline(always)]
+unsafe fn run_woven<L: Line>(sum: u32, from: *const u8, bytes: usize) -> u32 {
+    let (start, nowhere) = (from.addr().wrapping_neg() % LINE_BYTES, std::ptr::null_mut());
+    let rounds = (bytes - start) / WOVEN_ROUND_BYTES;
+    let end = start + rounds * WOVEN_ROUND_BYTES;
+    // SAFETY: the three parts lie within `bytes`, and nothing is stored.
+    unsafe {
+        let state = weave::<L>(by_words::<DISCARD>(!sum, from, nowhere, 0, start), from.add(start), rounds);
+        run::<L, DISCARD>(!state, from.add(end), nowhere, bytes - end)
     }
 }
 
@@ -317,6 +342,7 @@ mod tests {
             // SAFETY: nothing is stored, and the processor has the features.
             let sum = unsafe { run_256::<DISCARD>(before, rest.as_ptr(), std::ptr::null_mut(), rest.len()) };
             assert_eq!(sum, crc_fast::crc32_iscsi(&data[..end]));
+            assert_eq!(super::super::extend_by_slice(before, rest), sum);
         }
     }
 }
