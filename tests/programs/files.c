@@ -312,20 +312,20 @@ static void sparse(void) {
     OK(MPI_File_close(&file));
 }
 
-/* Each rank's ints are followed by a hole, so that aggregators write through a mapping. The argument is how many it has. */
-static int write_with_holes(MPI_File file) {
+/* Each rank's ints are followed by a hole, so that they are written through a mapping. The argument is how many it has. */
+static int write_with_holes(MPI_File file, bool is_alone) {
     for (int index = 0; index < argument; index++)
         numbers[index] = 2 * (index * size + rank) + 1;
     view_runs(file, 2 * rank + 1, 1, 2 * size);
-    return MPI_File_write_all(file, numbers, argument, MPI_INT, IGNORE);
+    return (is_alone ? MPI_File_write : MPI_File_write_all)(file, numbers, argument, MPI_INT, IGNORE);
 }
 
-static void many_holes(void) {
+static void keep_holes(bool is_alone) {
     MPI_File file = open_file("tide", MPI_MODE_CREATE | MPI_MODE_WRONLY);
     int total = 2 * size * argument, old = total / 3;
     memset(numbers, -1, sizeof numbers);
     OK(MPI_File_write_at_all(file, 0, numbers, rank == 0 ? old : 0, MPI_INT, IGNORE));
-    OK(write_with_holes(file));
+    OK(write_with_holes(file, is_alone));
     OK(MPI_File_close(&file));
     FILE *stream = fopen("tide", "r");
     int index = 0;
@@ -334,11 +334,19 @@ static void many_holes(void) {
     CHECK(index == total, "the file has %d ints", index);
 }
 
-static void many_holes_fill_the_disk(void) {
+static void many_holes(void) { keep_holes(false); }
+
+static void many_holes_alone(void) { keep_holes(true); }
+
+static void fill_the_disk(bool is_alone) {
     MPI_File file = open_file("tide", NEW);
-    expect_text(write_with_holes(file), MPI_ERR_NO_SPACE, "No space", "/tide");
+    expect_text(write_with_holes(file, is_alone), MPI_ERR_NO_SPACE, "No space", "/tide");
     OK(MPI_File_close(&file));
 }
+
+static void many_holes_fill_the_disk(void) { fill_the_disk(false); }
+
+static void many_holes_fill_the_disk_alone(void) { fill_the_disk(true); }
 
 static long peak_bytes(void) {
     struct rusage usage;
@@ -504,6 +512,7 @@ static void revoked(void) {
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
                                  CASE(closed_stream), CASE(many_holes), CASE(many_holes_fill_the_disk),
+                                 CASE(many_holes_alone), CASE(many_holes_fill_the_disk_alone),
                                  CASE(illegal_views), CASE(unclosed), CASE(user_operation), CASE(several_machines),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
                                  CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes),

@@ -146,6 +146,7 @@ fn a_program_may_probe_for_files_or_ask_for_the_codes_of_its_writes() {
 #[test]
 fn a_write_with_many_small_holes_keeps_what_they_hold() {
     passes("many_holes 70001", &["1x2", "3,2"]);
+    passes("many_holes_alone 70001", &["3,2"]);
 }
 
 #[test]
@@ -153,8 +154,10 @@ fn a_write_with_many_small_holes_fails_on_every_rank_when_it_fills_the_disk() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/programs/small_disk.sh");
     let (shoal, program) = (built("prefix/bin/shoal", "make"), Program::test("files"));
     let launch = format!("{} run --layout 2,1 -- {}", shoal.display(), program.path().display());
-    let arguments = format!("--map-root-user --mount {script} {launch} many_holes_fill_the_disk 70001");
-    assert_eq!(in_folder(Program::at("unshare").job(&arguments)).0.run_alone().assert_passed(), 3);
+    for case in ["many_holes_fill_the_disk", "many_holes_fill_the_disk_alone"] {
+        let arguments = format!("--map-root-user --mount {script} {launch} {case} 70001");
+        assert_eq!(in_folder(Program::at("unshare").job(&arguments)).0.run_alone().assert_passed(), 3);
+    }
 }
 
 #[test]
