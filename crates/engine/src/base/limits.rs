@@ -120,6 +120,8 @@ pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 pub(crate) const SLOW_LINK_BYTES_PER_MS: usize = 1_000_000;
 /// A long message crosses in fragments of this size.
 pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
+/// The same where none is copied. Longer ones gained no more, and would keep a waiting step from the core for longer.
+pub(crate) const UNCOPIED_FRAGMENT_BYTES: usize = 2 * FRAGMENT_BYTES;
 /// The size of a fragment inside a node, where the receiver copies one fragment out while the sender copies the next
 /// in.
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;

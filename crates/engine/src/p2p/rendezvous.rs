@@ -11,6 +11,8 @@
 //!   message's first [`HEAD_BYTES`], its *head*, follow at once. The fragments leave the head out.
 //!   The receiver posts each fragment's place, so that the transport reads it straight there.
 //! - A short synchronous message, or one of up to [`WITH_RTS_BYTES`](crate::base::limits::WITH_RTS_BYTES), goes whole with its RTS if credit allows.
+//! - A sender with other work lets its fragments await a *receipt*: a second CTS, once all have arrived. Until then the program's
+//!   buffer serves as the copy for sending again, so only the kernel copies the data. See journal/receipts.md.
 //! - Within a node, an `ExposedBuffer` frame may precede the RTS. While the sender is away computing, the receiver then
 //!   reads the data by single copy (CMA). Two copies through the ring are faster, so if the sender is waiting in a call,
 //!   or a read fails, the CTS asks for the rest in fragments. If nothing is left, the CTS just ends the send.
@@ -35,15 +37,33 @@ use super::buffer_guard::Sums;
 use crate::base::limits::{
     FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
     NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES, TENTATIVE_FETCH_BYTES,
-    TENTATIVE_FETCH_PASSES,
+    TENTATIVE_FETCH_PASSES, UNCOPIED_FRAGMENT_BYTES,
 };
 use crate::base::{Error, Outcome, Request};
 use crate::worker::{Landing, Payload, PeerTable, Worker};
 
-/// The size of all but the last fragment of a message to or from `peer`.
-pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {
-    let is_far = worker.is_remote(peer_table.group.process(peer));
-    peer_table.frame_bytes(worker, peer).min(if is_far { FRAGMENT_BYTES } else { NEAR_FRAGMENT_BYTES })
+/// The size of all but the last fragment of a message to or from `peer`. They are longer once an earlier one has said that
+/// it awaits a receipt, since no memory is then needed for copies.
+pub(super) fn fragment_bytes<F: Fabric>(
+    worker: &Worker<F>,
+    peer_table: &PeerTable,
+    peer: Rank,
+    is_receipt_due: bool,
+) -> usize {
+    let most_bytes = match worker.is_remote(peer_table.group.process(peer)) {
+        true if is_receipt_due => UNCOPIED_FRAGMENT_BYTES,
+        true => FRAGMENT_BYTES,
+        false => NEAR_FRAGMENT_BYTES,
+    };
+    peer_table.frame_bytes(worker, peer).min(most_bytes)
+}
+
+/// What a [fragment's frame](FromSender::Fragment) says.
+pub(super) struct Fragment {
+    pub number: u64,
+    pub offset: usize,
+    pub guard: Option<BufferGuard>,
+    pub awaits_receipt: bool,
 }
 
 /// Whether fragments from or to a rank of this node beat a single copy, provided that both ranks are in calls.
@@ -72,7 +92,7 @@ pub(super) struct Transfer<M> {
     pub any_tag: bool,
 }
 
-impl<M> Transfer<M> {
+impl<M: Clone> Transfer<M> {
     fn is_stored(&self) -> bool {
         self.stored_bytes == self.buffer.bytes && self.exposed_buffer.is_none() && !self.awaits_head
     }
@@ -96,9 +116,15 @@ impl<M> Transfer<M> {
 
     /// Lets the transport read the next fragment from another node straight into the buffer.
     #[inline(never)]
-    fn post_fragment<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+    fn post_fragment<F: Fabric<Region = M>>(
+        &self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        awaits_receipt: bool,
+    ) {
         let (source, offset) = (self.envelope.source, self.stored_bytes);
-        let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
+        let bytes =
+            fragment_bytes(worker, peer_table, source, awaits_receipt).min(self.buffer.bytes - offset);
         let from = peer_table.group.process(source);
         // A store in a window, between the arrival and the checksum, would look like damage.
         let is_put = peer_table.has_volatile_data && self.envelope.tag == WindowMessage::Data as Tag;
@@ -107,10 +133,22 @@ impl<M> Transfer<M> {
             && worker.is_remote(from)
             && !worker.fabric.is_scattered(&self.buffer.memory)
         {
-            let frame = Frame::Sender(FromSender::Fragment { number: self.number, offset, guard: None });
+            let frame = Frame::Sender(FromSender::Fragment {
+                number: self.number,
+                offset,
+                guard: None,
+                awaits_receipt,
+            });
             let header = Header::new(peer_table.id, frame, bytes, 0);
             worker.post_receive(self.request, (from, Lane::Bulk), &header, At(&self.buffer.memory, offset));
         }
+    }
+
+    /// It takes the fragments' own lane, where it also acknowledges them. So the sender's transport lets go of them with no copy.
+    fn send_receipt<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
+        let (bytes, nothing) = (self.buffer.bytes, worker.nothing.clone());
+        let receipt = Frame::Receiver(FromReceiver::Cts { number: self.number, offset: bytes, bytes });
+        peer_table.send(worker, self.envelope.source, Lane::Bulk, receipt, At(&nothing, 0), 0);
     }
 
     #[inline(always)]
@@ -180,7 +218,7 @@ impl<M: Clone> Transfers<M> {
         } else {
             self.stored += usize::from(transfer.is_stored());
             if !transfer.is_stored() && self.list.len() < POSTED_TRANSFERS {
-                transfer.post_fragment(worker, peer_table);
+                transfer.post_fragment(worker, peer_table, false);
             }
             self.first_exposed = self.first_exposed.min(transfer.number);
             self.list.insert(place, transfer);
@@ -190,8 +228,8 @@ impl<M: Clone> Transfers<M> {
     pub fn store<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
-        peer_table: &PeerTable,
-        (number, offset, guard): (u64, usize, Option<BufferGuard>),
+        peer_table: &mut PeerTable,
+        Fragment { number, offset, guard, awaits_receipt }: Fragment,
         fragment: Payload<M>,
         landing: Landing,
     ) {
@@ -213,10 +251,13 @@ impl<M: Clone> Transfers<M> {
             }
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
+            if awaits_receipt && transfer.stored_bytes == transfer.buffer.bytes {
+                transfer.send_receipt(worker, peer_table);
+            }
             if transfer.is_stored() {
                 self.complete_stored(worker, peer_table);
             } else {
-                transfer.post_fragment(worker, peer_table);
+                transfer.post_fragment(worker, peer_table, awaits_receipt);
             }
         }
     }

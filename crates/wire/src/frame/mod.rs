@@ -201,10 +201,16 @@ impl Header {
         Self { payload_checksum, ..changed }.with_checksum()
     }
 
-    /// Whether the frame is a whole message with a [guard](crate::BufferGuard). Its receiver then finds out if the program
+    /// Whether the payload is sent from the program's buffer, under a [guard](crate::BufferGuard). Its receiver then finds out if the program
     /// has changed the data, so a later copy of it only needs a [checksum of its own](Self::summed_afresh).
     pub fn is_guarded(&self) -> bool {
-        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::RtsWithData { guard: Some(_), .. })))
+        matches!(
+            Frame::decode(self),
+            Some(Frame::Sender(
+                FromSender::RtsWithData { guard: Some(_), .. }
+                    | FromSender::Fragment { guard: Some(_), awaits_receipt: true, .. }
+            ))
+        )
     }
 
     /// The header for a copy of the payload, whatever that now holds.

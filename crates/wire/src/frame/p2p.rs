@@ -19,8 +19,8 @@ pub enum FromSender {
     ExposedBuffer(ExposedBuffer, Option<BufferGuard>),
     /// Whether messages are being held for lack of credit, and that all before `turn` are not.
     Backlog { holding: bool, turn: u64 },
-    /// A part of a message that has had its CTS.
-    Fragment { number: u64, offset: usize, guard: Option<BufferGuard> },
+    /// A part of a message that has had its CTS. If it `awaits_receipt`, the send ends only at a second CTS, for nothing more.
+    Fragment { number: u64, offset: usize, guard: Option<BufferGuard>, awaits_receipt: bool },
     /// Credit beyond an allowance that has been lowered, or the rest of a loan.
     Refund { bytes: usize },
     /// Let no receive have the message of an RTS, unless it has been matched.
@@ -56,6 +56,9 @@ pub enum FromReceiver {
 /// The kind of an eager frame.
 pub(super) const EAGER: u8 = 0;
 
+/// A flag beside a fragment's guard, which has only 33 bits.
+const AWAITS_RECEIPT: u64 = 1 << 63;
+
 impl FromSender {
     #[inline(always)]
     pub(super) fn encode(self) -> Encoded {
@@ -68,8 +71,9 @@ impl FromSender {
             Self::Head { number } => (5, [number, 0, 0]),
             Self::ExposedBuffer([a, b], guard) => (6, [a, b, guard.map_or(0, BufferGuard::get)]),
             Self::Backlog { holding, turn } => (7, [holding.into(), turn, 0]),
-            Self::Fragment { number, offset, guard } => {
-                (8, [number, offset as u64, guard.map_or(0, BufferGuard::get)])
+            Self::Fragment { number, offset, guard, awaits_receipt } => {
+                let flag = if awaits_receipt { AWAITS_RECEIPT } else { 0 };
+                (8, [number, offset as u64, guard.map_or(0, BufferGuard::get) | flag])
             }
             Self::Refund { bytes } => (9, [bytes as u64, 0, 0]),
             Self::Retract { number } => (10, [number, 0, 0]),
@@ -93,7 +97,12 @@ impl FromSender {
             5 => Self::Head { number: a },
             6 => Self::ExposedBuffer([a, b], BufferGuard::new(c)),
             7 => Self::Backlog { holding: a != 0, turn: b },
-            8 => Self::Fragment { number: a, offset: b as usize, guard: BufferGuard::new(c) },
+            8 => Self::Fragment {
+                number: a,
+                offset: b as usize,
+                guard: BufferGuard::new(c & !AWAITS_RECEIPT),
+                awaits_receipt: c & AWAITS_RECEIPT != 0,
+            },
             9 => Self::Refund { bytes: a as usize },
             10 => Self::Retract { number: a },
             11 => Self::Cancelled { number: a },

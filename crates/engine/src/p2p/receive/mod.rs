@@ -30,8 +30,8 @@ use self::posted_queue::{Posted, PostedQueue};
 use self::rank_set::RankSet;
 use self::unexpected_queue::Key;
 use self::unexpected_store::UnexpectedStore;
-use super::buffer_guard::Sums;
-use super::rendezvous::{Transfer, Transfers};
+use super::buffer_guard::{Sums, guard_from};
+use super::rendezvous::{Fragment, Transfer, Transfers};
 use super::{eager_cost_bytes, first_allowance_bytes, weight};
 use crate::base::limits::{
     DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, RIDDEN_BYTES,
@@ -281,7 +281,9 @@ impl<M: Clone> Incoming<M> {
             }
             FromSender::RtsWithData { number, tag, guard } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
-                let data = Data::WithRts(payload, guard);
+                // The transport has verified the checksum, so a guard that fits it needs no second pass.
+                let data =
+                    Data::WithRts(payload, guard.filter(|&guard| checksum.map(guard_from) != Some(guard)));
                 return self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
             }
             FromSender::RtsWithHead { number, tag, bytes } => {
@@ -321,15 +323,17 @@ impl<M: Clone> Incoming<M> {
             FromSender::Backlog { holding, turn } => {
                 self.note_backlog(worker, peer_table, source, holding, turn)
             }
-            FromSender::Fragment { number, offset, guard } => self.with_transfers(source, |transfers| {
-                transfers.store(
-                    worker,
-                    peer_table,
-                    (number, offset, guard),
-                    Payload { at: payload, bytes, checksum },
-                    landing,
-                )
-            }),
+            FromSender::Fragment { number, offset, guard, awaits_receipt } => {
+                self.with_transfers(source, |transfers| {
+                    transfers.store(
+                        worker,
+                        peer_table,
+                        Fragment { number, offset, guard, awaits_receipt },
+                        Payload { at: payload, bytes, checksum },
+                        landing,
+                    )
+                })
+            }
         }
         false
     }
@@ -426,9 +430,11 @@ impl<M: Clone> Incoming<M> {
                     source,
                     Frame::Receiver(FromReceiver::Cts { number, offset: 0, bytes }),
                 );
-                if bytes > 0 {
-                    let to = At(&transfer.buffer.memory, 0);
+                let to = At(&transfer.buffer.memory, 0);
+                if guard.is_some() && bytes > 0 {
                     transfer.sums.head = worker.fabric.copy_and_checksum(0, payload, to, bytes, false);
+                } else {
+                    worker.copy(payload, to, bytes);
                 }
                 (transfer.stored_bytes, transfer.guard) = (bytes, guard);
             }

@@ -14,6 +14,7 @@ use super::unexpected_queue::Key;
 use super::unexpected_store::Unexpected;
 use crate::base::limits::{PREFETCH_REACH, PREFETCH_STRIDE, PREFETCHED_BYTES, SHORT_RENDEZVOUS_BYTES};
 use crate::p2p::eager_cost_bytes;
+use crate::p2p::rendezvous::Fragment;
 use crate::worker::{Landing, Payload, PeerTable, Worker};
 
 /// The unexpected messages whose data has been asked for, and the memory that they may take.
@@ -112,7 +113,7 @@ impl<M: Clone> Incoming<M> {
     pub(super) fn take_prefetched<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
-        peer_table: &PeerTable,
+        peer_table: &mut PeerTable,
         (source, number): Key,
         Payload { at, bytes, .. }: Payload<M>,
     ) {
@@ -124,7 +125,7 @@ impl<M: Clone> Incoming<M> {
                     transfers.store(
                         worker,
                         peer_table,
-                        (number, 0, None),
+                        Fragment { number, offset: 0, guard: None, awaits_receipt: false },
                         Payload { at, bytes, checksum: None },
                         Landing::Elsewhere,
                     );

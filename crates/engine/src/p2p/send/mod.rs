@@ -41,6 +41,8 @@ struct Message<M> {
     is_remote: bool,
     /// How much was sent ahead of the CTS.
     head_bytes: usize,
+    /// It has had its CTS, and is announced again once its last fragment has left.
+    awaits_receipt: bool,
 }
 
 impl<M: Clone> Message<M> {
@@ -65,6 +67,7 @@ impl<M: Clone> Message<M> {
             is_retracted,
             is_remote,
             head_bytes,
+            awaits_receipt: false,
         }
     }
 
@@ -76,6 +79,14 @@ impl<M: Clone> Message<M> {
         if fits && self.mode == SendMode::Standard {
             self.complete_with_copy(worker);
         }
+    }
+
+    /// Whether the round trip of a receipt costs less than the copies that it saves. The program may store in a window at any time.
+    fn may_await_receipt<F: Fabric<Region = M>>(&self, worker: &Worker<F>, peer_table: &PeerTable) -> bool {
+        self.is_remote
+            && self.data.bytes > FAR_EAGER_BYTES
+            && !(self.buffered || would_idle(worker) || peer_table.has_volatile_data)
+            && !worker.fabric.is_scattered(&self.data.memory)
     }
 
     fn complete_with_copy<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>) {
@@ -414,7 +425,7 @@ impl<M: Clone> Outbox<M> {
         peer_table: &mut PeerTable,
         number: u64,
     ) {
-        if let Some(message) = self.announced.get_mut(&number) {
+        if let Some(message) = self.announced.get_mut(&number).filter(|it| !it.awaits_receipt) {
             if peer_table.is_spent(self.to) {
                 self.end_retracted(worker, peer_table, number);
             } else if !std::mem::replace(&mut message.is_retracted, true) {
@@ -466,25 +477,34 @@ impl<M: Clone> Outbox<M> {
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
         }
-        let bytes = rest.len().min(fragment_bytes(worker, peer_table, self.to));
+        let awaits_receipt = message.awaits_receipt;
+        let bytes =
+            rest.len().min(fragment_bytes(worker, peer_table, self.to, awaits_receipt && rest.start > 0));
         let frame = Frame::Sender(FromSender::Fragment {
             number: message.number,
             offset: rest.start,
             guard: message.guard,
+            awaits_receipt,
         });
         let fragment = At(&message.data.memory, rest.start);
+        // With its checksum, a guarded fragment is not sent from a snapshot. This pass also warms the cache for the kernel.
+        let checksum = awaits_receipt.then(|| worker.fabric.checksum(fragment, bytes));
         peer_table.send_for(
             Lifetime::Request(message.request, fragment),
             worker,
             (self.to, Lane::Bulk),
             frame,
-            Payload { at: fragment, bytes, checksum: None },
+            Payload { at: fragment, bytes, checksum },
         );
         rest.start += bytes;
         if rest.start == rest.end
             && let Some((message, _)) = self.cleared.pop_front()
         {
-            message.end(worker, Ok(Outcome::Done));
+            if awaits_receipt {
+                self.announced.insert(message.number, message);
+            } else {
+                message.end(worker, Ok(Outcome::Done));
+            }
         }
         true
     }
@@ -614,11 +634,16 @@ impl<M: Clone> Outgoing<M> {
                 // Programs count on one test to finish a matched message to oneself, and then free its buffers.
                 let is_own = from == peer_table.rank && rest.end <= FRAGMENT_BYTES;
                 if (is_short || is_own) && rest.end <= peer_table.frame_bytes(worker, from) {
-                    let frame =
-                        Frame::Sender(FromSender::Fragment { number, offset: 0, guard: message.guard });
+                    let frame = Frame::Sender(FromSender::Fragment {
+                        number,
+                        offset: 0,
+                        guard: message.guard,
+                        awaits_receipt: false,
+                    });
                     peer_table.send(worker, from, Lane::Small, frame, At(&message.data.memory, 0), rest.end);
                     return message.end(worker, Ok(Outcome::Done));
                 }
+                message.awaits_receipt = rest.start == 0 && message.may_await_receipt(worker, peer_table);
                 if outbox.cleared.is_empty() {
                     self.streaming.push(from);
                 }
