@@ -156,3 +156,7 @@ The upstream suites ran on a build of about 72ed1a6e, on a very busy machine. Th
 | Put, get and fetch-and-op are level | [Missed by up to 3 times](one-sided.md). A get from a target that computes takes 0.5 ms, which holds |
 | Histories under faults | Ten of the audit's 72 seeds for files and windows were run again, six of them after the changes for speed. None found a violation |
 | The tidal model's file is the same on any layout | Holds |
+
+## An independent write with holes
+It now takes the aggregators' mapping too, for over 64 runs that start at most 2 KiB apart. Two ranks that each write 65,536 runs of 32 bytes took 2.3 times as long as the collective write, where they had taken 47 times
+(one run each, on a busy machine). On a shared file system each run is still a system call.

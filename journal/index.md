@@ -143,6 +143,8 @@
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
 - [with-the-rts](with-the-rts.md): long messages between nodes, in one write and with no copy.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
+- [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
+- [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.

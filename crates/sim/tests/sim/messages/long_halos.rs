@@ -135,7 +135,7 @@ fn sends_that_await_a_receipt_end_whenever_a_cancel_a_revoke_or_a_fault_comes() 
         Pause,
     }
     let upsets = [Upset::Cancel, Upset::Revoke, Upset::Kill, Upset::Pause];
-    for (steps, upset) in (0..120).step_by(5).flat_map(|steps| upsets.map(|upset| (steps, upset))) {
+    for (steps, upset) in (0..60).step_by(2).flat_map(|steps| upsets.map(|upset| (steps, upset))) {
         let (started, is_due, ended) = (Cell::new(0), Cell::new(false), Cell::new(0));
         let program = async |caller: Caller| {
             let (world, other) = (caller.world().await, 1 - caller.me());
@@ -147,7 +147,7 @@ fn sends_that_await_a_receipt_end_whenever_a_cancel_a_revoke_or_a_fault_comes() 
             started.set(started.get() + 1);
             caller.wait(|engine| (is_due.get() || engine.is_complete(sends[2].request)).then_some(())).await;
             caller.with(|engine| match upset {
-                Upset::Cancel => sends.iter().for_each(|send| _ = engine.cancel(send.request)),
+                Upset::Cancel => sends.iter().for_each(|send| engine.cancel(send.request)),
                 Upset::Revoke if other == 0 => engine.revoke(world),
                 _ => {}
             });
@@ -164,9 +164,6 @@ fn sends_that_await_a_receipt_end_whenever_a_cancel_a_revoke_or_a_fault_comes() 
         let mut simulation = Simulation::new(&on_a_fast_link(0), program);
         run_to(&mut simulation, &started, 2);
         (0..steps).take_while(|_| ended.get() == 0).for_each(|_| _ = simulation.step(LIMIT));
-        if upset == Upset::Cancel {
-            eprintln!("STEPS {steps} {}", ended.get());
-        }
         is_due.set(true);
         match upset {
             Upset::Kill => simulation.kill(1),
