@@ -670,8 +670,12 @@ impl Transport<Region> for RealFabric {
         self.network.begin_bundle(call);
     }
 
-    fn end_bundle(&mut self) {
-        self.network.end_bundle();
+    fn end_bundle(&mut self, is_awaited: &dyn Fn(Process) -> bool) {
+        self.network.end_bundle(is_awaited);
+    }
+
+    fn forget_bundle(&mut self, call: u32) {
+        self.network.forget_bundle(call);
     }
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {

@@ -648,8 +648,12 @@ impl Transport<Memory> for Port {
         self.channels.begin_bundle(call);
     }
 
-    fn end_bundle(&mut self) {
-        self.channels.end_bundle();
+    fn end_bundle(&mut self, is_awaited: &dyn Fn(Process) -> bool) {
+        self.channels.end_bundle(is_awaited);
+    }
+
+    fn forget_bundle(&mut self, call: u32) {
+        self.channels.forget_bundle(call);
     }
 
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {

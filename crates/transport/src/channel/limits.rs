@@ -267,6 +267,10 @@ pub const CREW_PATIENCE: Duration = Duration::from_micros(16);
 /// See [`CREW_PATIENCE`].
 pub const CREW_LOOKS: u32 = 512;
 
+/// How long the carrier of a bundle waits in its call before it sends the datagrams singly. It is the most that a late porter
+/// costs others, and no more than a lost packet does.
+pub const PORTER_PATIENCE: Duration = LEAST_LOSS_TIMEOUT;
+
 /// How many calls go without bundles after a first miss, and after many.
 pub const UNBUNDLED_CALLS: [u32; 2] = [32, 1 << 16];
 

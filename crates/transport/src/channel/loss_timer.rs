@@ -80,6 +80,8 @@ pub(super) struct LossClock {
     pub has_lost: bool,
     /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
     agenda: BinaryHeap<Reverse<(u64, Route)>>,
+    /// When to recall the [bundles](super::bundle) of the call that the process is in.
+    recall_ns: Option<u64>,
 }
 
 impl LossClock {
@@ -111,7 +113,16 @@ impl LossClock {
 
     #[inline]
     fn time_left_ns(&self) -> Option<u64> {
-        self.agenda.peek().map(|Reverse((due_ns, _))| due_ns.saturating_sub(self.now_ns))
+        let listed_ns = self.agenda.peek().map(|&Reverse((due_ns, _))| due_ns);
+        listed_ns.into_iter().chain(self.recall_ns).min().map(|due_ns| due_ns.saturating_sub(self.now_ns))
+    }
+
+    pub fn plan_recall(&mut self, after: Duration) {
+        self.recall_ns = Some(self.now_ns + after.as_nanos() as u64);
+    }
+
+    pub fn cancel_recall(&mut self) {
+        self.recall_ns = None;
     }
 
     #[inline]
@@ -245,6 +256,10 @@ impl<S> Channel<S> {
 impl<L: Link, C: Clock> Channels<L, C> {
     #[cold]
     pub(super) fn check_loss_timers(&mut self) {
+        let LossClock { recall_ns, now_ns, .. } = &mut self.cx.loss_clock;
+        if recall_ns.take_if(|due_ns| due_ns <= now_ns).is_some() {
+            self.recall_bundles();
+        }
         while self.cx.loss_clock.is_due()
             && let Some(Reverse((listed_ns, route))) = self.cx.loss_clock.agenda.pop()
         {
@@ -265,7 +280,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Whether a process that waits should [`gather`](Self::gather) now and then, whatever it waits for.
     #[inline]
     pub fn has_loss_timers(&self) -> bool {
-        !self.cx.loss_clock.agenda.is_empty()
+        self.cx.loss_clock.time_left_ns().is_some()
     }
 
     /// Says that the process is about to sleep in a wait. Returns how soon a loss timer needs a `gather`.

@@ -98,11 +98,14 @@ pub trait Transport<M> {
     fn cut_burst_short(&mut self);
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
-    /// Says that the frames until [`end_bundle`](Self::end_bundle) are those of a call that the node's other processes make too,
+    /// Says that the frames until [`end_bundle`](Self::end_bundle) are those of a blocking call that the node's other processes make too,
     /// under the same name. They may then share packets with theirs.
     fn begin_bundle(&mut self, _call: u32) {}
-    /// Sees that the frames since [`begin_bundle`](Self::begin_bundle) leave.
-    fn end_bundle(&mut self) {}
+    /// Sees that the frames since [`begin_bundle`](Self::begin_bundle) leave. The call cannot end without a block from those
+    /// that are awaited.
+    fn end_bundle(&mut self, _is_awaited: &dyn Fn(Process) -> bool) {}
+    /// Says that the call has ended.
+    fn forget_bundle(&mut self, _call: u32) {}
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
 }

@@ -36,6 +36,8 @@ pub struct Subtask<M> {
 pub(crate) struct Exchange {
     /// Its place among the communicator's collectives.
     pub number: u64,
+    /// Its name for the fabric, if its blocks may share packets with those of the node's other members.
+    bundle: Option<u32>,
     sends: Vec<Request>,
     /// Each receive, with the sender, the whole tag and the length that it expects.
     receives: Vec<(Request, Rank, Tag, usize)>,
@@ -68,6 +70,7 @@ impl<F: Fabric> Engine<F> {
             if comm.error_state.comm_error.is_some() {
                 return Exchange {
                     number,
+                    bundle: None,
                     sends: Vec::new(),
                     receives: Vec::new(),
                     has_failed: true,
@@ -78,10 +81,13 @@ impl<F: Fabric> Engine<F> {
                 let (tag, bytes) = (exchange_tag(number, kind, label), buffer.bytes);
                 (comm.receive(worker, pattern(peer, tag), buffer), peer, tag, bytes)
             };
-            let receives = receives.into_iter().map(receive).collect();
+            let receives: Vec<_> = receives.into_iter().map(receive).collect();
             let sends = sends.into_iter();
-            if sends.len() > 1 {
-                worker.fabric.begin_bundle(FxBuildHasher.hash_one((comm.peer_table.id, number)) as u32);
+            // Only a member that is blocked in the call is sure to be there when others need it.
+            let bundle = (guarding == Guarding::Off && sends.len() > 1)
+                .then(|| FxBuildHasher.hash_one((comm.peer_table.id, number)) as u32);
+            if let Some(call) = bundle {
+                worker.fabric.begin_bundle(call);
             }
             let mut pending = Vec::new();
             for Subtask { peer, label, buffer } in sends {
@@ -90,8 +96,11 @@ impl<F: Fabric> Engine<F> {
                     pending.push(comm.send(worker, (peer, tag, SendMode::Standard), buffer, guarding).0);
                 }
             }
-            worker.fabric.end_bundle();
-            Exchange { number, sends: pending, receives, has_failed: false, deadline }
+            let group = &comm.peer_table.group;
+            worker
+                .fabric
+                .end_bundle(&|process| receives.iter().any(|&(_, from, ..)| group.process(from) == process));
+            Exchange { number, bundle, sends: pending, receives, has_failed: false, deadline }
         });
         self.begin(comm, Work::Exchange(exchange))
     }
@@ -113,6 +122,9 @@ impl Exchange {
                 comm.outgoing.disown(worker, &self.sends);
             });
             self.collect(engine, id);
+        }
+        if let Some(call) = self.bundle.filter(|_| self.parts().next().is_none()) {
+            engine.worker.fabric.forget_bundle(call);
         }
         let error = || engine.refusal(id, CALL).expect("whatever fails a part closes the group");
         self.parts().next().is_none().then(|| if self.has_failed { Err(error()) } else { Ok(Outcome::Done) })

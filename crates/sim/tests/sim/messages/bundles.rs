@@ -14,18 +14,33 @@ const NODES: [usize; 4] = [4; 4];
 const SIZE: usize = 16;
 const PROMISED: Duration = Duration::from_secs(10);
 
-/// One checked exchange with the ranks 1, 4 and 5 places away on either side. Every seventh fits no bundle.
+/// How far ahead each of a rank's receivers is.
+const BOTH_WAYS: &[usize] = &[1, 4, 5, SIZE - 5, SIZE - 4, SIZE - 1];
+
 async fn exchange(caller: &Caller, world: CommId, round: usize) -> Result<(), Error> {
+    // Its desk is open meanwhile.
+    let pause = Duration::from_micros(if (round + caller.me()).is_multiple_of(3) { 80 } else { 0 });
+    exchange_with(caller, world, round, BOTH_WAYS, Guarding::Off, pause).await
+}
+
+/// One checked exchange, with a `pause` between its start and its wait. Every seventh fits no bundle.
+async fn exchange_with(
+    caller: &Caller,
+    world: CommId,
+    round: usize,
+    distances: &[usize],
+    guarding: Guarding,
+    pause: Duration,
+) -> Result<(), Error> {
     let (me, bytes) = (caller.me(), if round.is_multiple_of(7) { 2000 } else { round % 600 + 1 });
     let block = |from: usize, to: usize| vec![(round + 16 * from + to) as u8; bytes];
-    let peers = [1, 4, 5, SIZE - 5, SIZE - 4, SIZE - 1].map(|distance| (me + distance) % SIZE);
     let leg = |peer, memory| Subtask { peer, label: 0, buffer: Buffer { memory, bytes } };
-    let sends = Vec::from(peers.map(|peer| leg(peer, Memory::from(block(me, peer)))));
-    let receives = Vec::from(peers.map(|peer| leg(peer, Memory::undefined(bytes))));
-    let request = caller.with(|engine| engine.exchange(world, 0, sends, receives.clone(), Guarding::Off));
-    if (round + me).is_multiple_of(3) {
-        // Its desk is open meanwhile.
-        caller.compute(Duration::from_micros(80)).await;
+    let sends = distances.iter().map(|it| (me + it) % SIZE).map(|to| leg(to, Memory::from(block(me, to))));
+    let receives =
+        Vec::from_iter(distances.iter().map(|it| leg((me + SIZE - it) % SIZE, Memory::undefined(bytes))));
+    let request = caller.with(|engine| engine.exchange(world, 0, sends, receives.clone(), guarding));
+    if !pause.is_zero() {
+        caller.compute(pause).await;
     }
     caller.run(|_| request).await?;
     for Subtask { peer, buffer, .. } in receives {
@@ -107,30 +122,41 @@ fn a_porter_that_is_killed_fails_every_call_in_time() {
     }
 }
 
-/// The senders have left their last call and compute, so only their timers bring the copies.
+/// Each rank in turn stays away from a call, either before it or between its start and its wait. Whoever finishes computes, so
+/// nothing is repaired behind the scenes.
 #[test]
-fn a_porter_that_stays_away_holds_up_only_its_neighbours_for_long() {
+fn a_rank_that_stays_away_holds_up_only_those_that_receive_from_it() {
     const ROUNDS: usize = 40;
     const ABSENCE: Duration = Duration::from_secs(5);
-    for absent in 0..SIZE {
-        let program = async |caller: Caller| {
-            let world = caller.world().await;
-            for round in 1..ROUNDS {
-                exchange(&caller, world, round).await.unwrap();
-            }
-            let (start, distance) = (caller.now(), (caller.me() + SIZE - absent) % SIZE);
-            if distance == 0 {
+    const LONGEST_WAIT: Duration = Duration::from_millis(1);
+    // With the long hop, no connection's own timer is as quick as the limit.
+    for (distances, hop_us) in [(BOTH_WAYS, 50), (BOTH_WAYS, 300), (&[1, 4, 5, 6, 8][..], 50)] {
+        for (absent, guarding) in (0..SIZE).flat_map(|rank| [(rank, Guarding::Off), (rank, Guarding::On)]) {
+            let program = async |caller: Caller| {
+                let (world, me) = (caller.world().await, caller.me());
+                for round in 1..ROUNDS {
+                    exchange_with(&caller, world, round, distances, Guarding::Off, Duration::ZERO)
+                        .await
+                        .unwrap();
+                }
+                let (start, absence) = (caller.now(), if me == absent { ABSENCE } else { Duration::ZERO });
+                let between = if guarding == Guarding::On { absence } else { Duration::ZERO };
+                if absence > between {
+                    caller.compute(absence).await;
+                }
+                exchange_with(&caller, world, ROUNDS, distances, guarding, between).await.unwrap();
+                let waited = caller.now() - start;
+                let must_wait = me == absent || distances.contains(&((me + SIZE - absent) % SIZE));
+                assert!(
+                    must_wait || waited < LONGEST_WAIT + 2 * Duration::from_micros(hop_us),
+                    "{me} waited {waited:?} for {absent}: {distances:?}, {hop_us} us, {guarding:?}"
+                );
                 caller.compute(ABSENCE).await;
-            }
-            exchange(&caller, world, ROUNDS).await.unwrap();
-            let waited = caller.now() - start;
-            assert!(
-                [0, 1, 4, 5].contains(&distance.min(SIZE - distance)) || waited < ABSENCE / 5,
-                "{waited:?}"
-            );
-            caller.compute(ABSENCE).await;
-            caller.run(|engine| engine.finalize()).await.unwrap();
-        };
-        Simulation::new(&Setup::new(&Layout::block(&NODES), 0), program).run(10 * PROMISED);
+                caller.run(|engine| engine.finalize()).await.unwrap();
+            };
+            let hardware = Hardware { latency: Duration::from_micros(hop_us), ..Hardware::default() };
+            let setup = Setup { hardware, ..Setup::new(&Layout::block(&NODES), 0) };
+            Simulation::new(&setup, program).run(10 * PROMISED);
+        }
     }
 }

@@ -13,9 +13,14 @@
 //! ```
 //!
 //! A process returns only when its offers have been taken, by itself if nobody else is there. So no send depends on another
-//! process's coming. The datagrams are sealed and kept as ever: if a bundle is lost, or its porter stays away, the connections
-//! bring their copies. That takes a loss timeout, so only calls in quick succession make bundles, and a miss stops them for a
-//! while. journal/bundles.md has the measurements.
+//! process's coming.
+//!
+//! Nor does any arrival. The call is a blocking one, and the porter is a process whose block the carrier waits for. So the
+//! carrier cannot leave before the porter has entered, and the porter cannot leave before it has read the bundle. A carrier that
+//! waits long *recalls* its bundles: it sends each datagram straight to its addressee.
+//!
+//! The datagrams are sealed and kept as ever: if a bundle is lost, the connections bring their copies. A miss or a recall stops
+//! bundles for a while. journal/bundles.md has the measurements.
 
 mod desks;
 
@@ -29,7 +34,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub use self::desks::DESK_BYTES;
 use self::desks::{CREW, Desks, SLOTS, ones};
 use super::datagram::Cipher;
-use super::limits::{BUNDLED_CALL_GAP, CREW_LOOKS, CREW_PATIENCE, UNBUNDLED_CALLS};
+use super::limits::{BUNDLED_CALL_GAP, CREW_LOOKS, CREW_PATIENCE, PORTER_PATIENCE, UNBUNDLED_CALLS};
 use super::{Channels, Context};
 use crate::link::{Clock, DATAGRAM_BYTES, Link, ORDINARY_DATAGRAM_BYTES};
 
@@ -68,6 +73,8 @@ pub(super) struct Bundles {
     published_call: u32,
     /// While a call's datagrams are being offered: how many have been.
     offers: Option<usize>,
+    /// The labels and datagrams that this process has entrusted to porters in `call`, until that ends.
+    entrusted: Vec<u8>,
     is_open: bool,
     /// Whether the last datagram that this process tried to send has left. One that has no socket must not take offers.
     pub can_send: bool,
@@ -90,7 +97,7 @@ impl Bundles {
         true
     }
 
-    /// A peer has needed the copy of a datagram that was offered.
+    /// A datagram that was offered has had to be sent again.
     #[cold]
     pub fn note_miss(&mut self) {
         if self.idle_calls == 0 {
@@ -120,6 +127,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 began_at: Duration::ZERO,
                 published_call: 0,
                 offers: None,
+                entrusted: Vec::new(),
                 is_open: false,
                 can_send: false,
                 most_bytes: DATAGRAM_BYTES,
@@ -158,14 +166,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         if bundles.idle_calls > 0 {
             bundles.idle_calls -= 1;
-        } else if bundles.can_send {
+        } else if bundles.can_send && bundles.entrusted.is_empty() {
             (bundles.call, bundles.offers) = (call, Some(0));
             bundles.penalty_calls = bundles.penalty_calls.saturating_sub(1);
         }
     }
 
     /// Returns once every datagram since [`begin_bundle`](Self::begin_bundle) has been sent, or taken by a process that is sending it.
-    pub fn end_bundle(&mut self) {
+    pub fn end_bundle(&mut self, is_awaited: &dyn Fn(Process) -> bool) {
         let Context { bundles: Some(bundles), clock, link, datagram_room, .. } = &mut self.cx else { return };
         let Some(count @ 1..) = bundles.offers.take() else { return };
         let own = bundles.desks.own(count);
@@ -187,10 +195,30 @@ impl<L: Link, C: Clock> Channels<L, C> {
             }
             hint::spin_loop();
         }
-        while self.carry(own) {}
+        while self.carry(own, is_awaited) {}
     }
 
-    /// Sends a bundle for a member of the crew that has come to the same call later, while this process waits.
+    /// See [`Transport::forget_bundle`](shoal_wire::Transport::forget_bundle).
+    #[inline]
+    pub fn forget_bundle(&mut self, call: u32) {
+        if let Some(bundles) = self.cx.bundles.as_mut().filter(|bundles| bundles.call == call) {
+            bundles.entrusted.clear();
+            self.cx.loss_clock.cancel_recall();
+        }
+    }
+
+    /// Sends what has been entrusted to porters straight to its addressees.
+    #[cold]
+    pub(super) fn recall_bundles(&mut self) {
+        let Context { bundles: Some(bundles), link, .. } = &mut self.cx else { return };
+        for (to, datagram) in pieces(&bundles.entrusted) {
+            link.send_datagram_to(to, datagram);
+        }
+        bundles.entrusted.clear();
+        bundles.note_miss();
+    }
+
+    /// Sends a datagram for a member of the crew that has come to the same call later, while this process waits.
     #[inline]
     pub(super) fn help_crew(&mut self) {
         if let Some(bundles) = &self.cx.bundles
@@ -198,15 +226,25 @@ impl<L: Link, C: Clock> Channels<L, C> {
             && bundles.can_send
             && bundles.desks.waiting() != 0
         {
-            self.carry(bundles.desks.members_in(bundles.published_call));
+            self.carry(bundles.desks.members_in(bundles.published_call), &|_| false);
         }
     }
 
-    /// Tries to take one of `wanted` and the other offers for its node, and sends them. False if none of `wanted` waits.
+    /// Tries to take one of `wanted` and send it, with the other offers for its node if its addressee may be their porter.
+    /// False if none of `wanted` waits.
     #[inline(never)]
-    fn carry(&mut self, wanted: u64) -> bool {
-        let Context { bundles: Some(bundles), cipher, clock, link, directory, datagram_room, me, .. } =
-            &mut self.cx
+    fn carry(&mut self, wanted: u64, may_be_porter: &dyn Fn(Process) -> bool) -> bool {
+        let Context {
+            bundles: Some(bundles),
+            cipher,
+            clock,
+            link,
+            directory,
+            datagram_room,
+            me,
+            loss_clock,
+            ..
+        } = &mut self.cx
         else {
             return false;
         };
@@ -219,7 +257,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let head = cipher.bundle_head();
         datagram_room[..head.len()].copy_from_slice(&head);
         let (mut taken, mut end) = (0u64, head.len());
-        for offer in [first].into_iter().chain(ones(waiting & !(1 << first))) {
+        let others = if may_be_porter(porter) { waiting & !(1 << first) } else { 0 };
+        for offer in [first].into_iter().chain(ones(others)) {
             let (to, bytes) = desks.label(offer);
             let start = end + size_of::<Label>();
             if taken == 0
@@ -241,6 +280,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
             }
             for (to, datagram) in pieces(&datagram_room[head.len()..end]) {
                 bundles.can_send = link.send_datagram_to(to, datagram);
+            }
+        } else {
+            for (to, datagram) in pieces(&datagram_room[head.len()..end]).filter(|&(to, _)| to != porter) {
+                bundles
+                    .entrusted
+                    .extend_from_slice(Label { to: to as u32, bytes: datagram.len() as u16 }.as_bytes());
+                bundles.entrusted.extend_from_slice(datagram);
+                loss_clock.plan_recall(PORTER_PATIENCE);
             }
         }
         bundles.send_time = clock.now().saturating_sub(began_at).min(bundles.send_time + CREW_PATIENCE / 8);
