@@ -132,7 +132,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     fn keep_pending(&mut self, number: u64, pending: PendingAccept<L::Stream>) {
         self.pending_accepts.insert(number, pending);
-        if self.pending_accepts.len() > self.caps.pending_accepts
+        if self.pending_accepts.len()
+            > (self.caps.pending_accepts - usize::from(self.has_borrowed_file())).max(1)
             && let Some((_, oldest)) = self.pending_accepts.pop_first()
         {
             self.cx.link.close(oldest.stream, Ending::Abort);

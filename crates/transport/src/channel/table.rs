@@ -144,9 +144,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// How many of the places for connections and standbys are free. Trials and tunnels take those.
     pub(super) fn spare_files(&self) -> usize {
-        let own = (self.counts.connections + self.counts.standbys) as usize;
-        (self.caps.connections + self.caps.standbys)
-            .saturating_sub(own + self.detours.streams() + self.tunnels.streams())
+        (self.caps.connections + self.caps.standbys).saturating_sub(self.taken_files())
+    }
+
+    /// Whether a check has the file of a pending accept.
+    pub(super) fn has_borrowed_file(&self) -> bool {
+        self.detours.streams() > 0 && self.taken_files() > self.caps.connections + self.caps.standbys
+    }
+
+    fn taken_files(&self) -> usize {
+        (self.counts.connections + self.counts.standbys) as usize
+            + self.detours.streams()
+            + self.tunnels.streams()
     }
 
     /// Takes the table for full, until the next tick.

@@ -23,7 +23,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for node in nodes {
             let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
             if let Some(listener) = self.pick_resident(node, turn)
-                && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
+                && (self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
+                    || self.may_borrow_file())
             {
                 self.attempt(listener, Purpose::Check, path);
                 has_begun = true;
@@ -34,6 +35,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.detours.is_checking = true;
         self.expect_tick(true);
+    }
+
+    /// On a node that is cut off, stuck connections and their standbys keep every file. So one check may have that of a pending
+    /// accept, since no caller gets through to such a node.
+    fn may_borrow_file(&self) -> bool {
+        self.detours.streams() == 0 && self.pending_accepts.len() + 1 < self.caps.pending_accepts
     }
 
     /// Full packets have just come from `peer`. If this node's checks are failing, one between these two may be the only one to pass.

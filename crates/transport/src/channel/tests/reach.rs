@@ -37,6 +37,30 @@ fn a_node_is_cut_off_for_as_long_as_no_full_packet_passes_both_ways() {
     }
 }
 
+/// Its stuck connections fill the table, and their standbys take the places of trials.
+#[test]
+fn it_stays_cut_off_though_its_repairs_take_all_their_files() {
+    for (files, fault) in [48, 128].into_iter().flat_map(|files| [(files, None), (files, Some(1400))]) {
+        for seed in seeds(4) {
+            let caps = Caps::within(Some(files), 1, 1);
+            let peers = caps.connections;
+            let mut job = Job::new(peers + 1, Weather::FINE, seed);
+            job.members[0].channels.caps = caps;
+            (1..=peers).for_each(|peer| job.send(0, peer, 4000));
+            assert_eq!(job.wait(ms(3000)), [Duration::ZERO; 2]);
+            job.world()
+                .bad_links
+                .extend((1..=peers).flat_map(|peer| [([0, peer], fault), ([peer, 0], fault)]));
+            (1..=peers).for_each(|peer| job.send(0, peer, 4000));
+            let cut_off_for = job.wait(ms(10_000))[0];
+            assert!(
+                cut_off_for >= ms(10_000) - IN_TIME,
+                "{files} files, {fault:?}, seed {seed}: {cut_off_for:?}"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_peer_that_is_busy_or_a_lack_of_files_does_not_cut_a_node_off() {
     let troubles: [fn(&mut Job); 3] = [
