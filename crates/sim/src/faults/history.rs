@@ -28,12 +28,22 @@ pub struct TeamId {
 /// A list of processes, of which the history keeps one copy however many have seen it.
 pub type Processes = Rc<[Process]>;
 
+/// A member gives up its group after an error.
+#[derive(Clone, Copy)]
+pub struct Revocation {
+    pub revoker: Process,
+    /// When its turn began. Nobody can feel the revocation sooner.
+    pub at: Duration,
+    /// When it entered the call, by its own clock. If it was dead by then, nobody need feel it at all.
+    pub entered_at: Duration,
+}
+
 pub struct Team {
     pub members: Processes,
     /// When the first process set about making it.
     pub begun_at: Duration,
-    /// The members that gave it up after an error, and when, in order.
-    pub revocations: Vec<(Process, Duration)>,
+    /// In order.
+    pub revocations: Vec<Revocation>,
     /// The members for which the split that made it failed, and when. They never had the group, so they revoke nothing.
     pub no_shows: Vec<(Process, Duration)>,
 }

@@ -10,7 +10,7 @@ use shoal_wire::Process;
 
 use super::Tally;
 use super::budget::control_stays_within_budget;
-use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
+use super::history::{Activity, History, Incident, Meeting, Revocation, TeamId, Verdict, Wait};
 use super::pace::Pace;
 use super::schedule::{Fault, Misdeed};
 use super::script::LONG_COMPUTATION;
@@ -208,7 +208,7 @@ impl<'a> Judge<'a> {
             | Activity::CreateFromGroup => {
                 troubles.felt(at).next().is_some()
                     || troubles.first_left_at.is_some_and(|left_at| left_at < at)
-                    || team.revocations.iter().any(|&(_, since)| since < at)
+                    || team.revocations.iter().any(|it| it.at < at)
                     || team.no_shows.iter().any(|&(member, since)| {
                         since < at && (wait.needs(member) || wait.fails_with_its_comm())
                     })
@@ -289,7 +289,7 @@ impl<'a> Judge<'a> {
     fn first_cause(&self, wait: &Wait, at: Duration) -> Option<Duration> {
         let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
         let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
-        let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
+        let deeds = team.revocations.iter().map(|it| it.at).chain(no_shows.map(|&(_, since)| since));
         let faults = troubles.felt(at).map(|incident| incident.span.start);
         faults.chain(troubles.first_left_at).chain(deeds).min().filter(|&since| since <= at)
     }
@@ -496,9 +496,18 @@ impl<'a> Judge<'a> {
         let mut first = None;
         // No news crosses a partition. A collective needs none, being doomed by it, but two on one side may talk on.
         // If it heals within the promised time, the news is due from then.
-        for &(revoker, at) in &history.teams[&id].revocations {
+        for &Revocation { revoker, at, entered_at } in &history.teams[&id].revocations {
             if at > first.unwrap_or(ended_at) {
                 break;
+            }
+            // A rank's clock runs ahead within its turn, so a kill can come before a call that the turn has simulated.
+            let forestalls = |incident: &Incident| {
+                matches!(incident.fault, Fault::Kill(_))
+                    && incident.span.start <= entered_at
+                    && incident.victims().contains(&revoker)
+            };
+            if history.incidents.iter().any(forestalls) {
+                continue;
             }
             // Nor does any leave a node that stops in the very instant of the revocation, until it wakes.
             let stops_node = |incident: &&Incident| {

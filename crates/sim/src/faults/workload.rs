@@ -11,7 +11,9 @@ use shoal_engine::{Backlog, Engine, Error, ErrorKind, Outcome, Request, SendMode
 use shoal_plan::{Call, Rank};
 use shoal_wire::{CommId, Process};
 
-use super::history::{Activity, Decision, History, Incident, Meeting, Processes, TeamId, Verdict, Wait};
+use super::history::{
+    Activity, Decision, History, Incident, Meeting, Processes, Revocation, TeamId, Verdict, Wait,
+};
 use super::reckoning::Reckoning;
 use super::schedule::{Cue, Fault, Misdeed};
 use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS, Script, Shift};
@@ -157,10 +159,11 @@ impl<'a> Application<'a> {
         if !self.script.is_model {
             return;
         }
+        let entered_at = self.caller.now();
         self.caller.with(Engine::revoke_all);
         for &(id, comm) in &*self.seats.borrow() {
             if self.caller.with(|engine| engine.knows(comm) && engine.is_revoked(comm)) {
-                self.note_revocation(id);
+                self.note_revocation(id, entered_at);
             }
         }
     }
@@ -566,13 +569,13 @@ impl<'a> Application<'a> {
         history.waits_when_finalized.insert(self.caller.me(), history.waits.len());
     }
 
-    fn note_revocation(&self, id: TeamId) {
-        let revocation = (self.caller.me(), self.caller.turn_began());
+    fn note_revocation(&self, id: TeamId, entered_at: Duration) {
+        let revocation = Revocation { revoker: self.caller.me(), at: self.caller.turn_began(), entered_at };
         self.history().teams.entry(id).and_modify(|team| team.revocations.push(revocation));
     }
 
     pub fn revoke(&self, seat: &Seat) {
-        self.note_revocation(seat.id);
+        self.note_revocation(seat.id, self.caller.now());
         let failed = self.caller.with(|engine| {
             engine.revoke(seat.comm);
             engine.failed(seat.comm)

@@ -96,10 +96,8 @@ fn an_error_is_in_time_though_a_relay_comes_and_goes() {
     all_pass(5_500_930_068_489, 1);
 }
 
-/// A known gap: see journal/bugs/oracle-counts-an-unmade-revocation.md. Once it is mended, expect no panic.
+/// See journal/bugs/oracle-counts-an-unmade-revocation.md.
 #[test]
-#[ignore = "any change of the protocols may give this seed another history"]
-#[should_panic(expected = "after it was due")]
 fn no_error_is_due_for_a_revocation_whose_rank_is_killed_inside_the_call() {
     all_pass(5_500_720_002_371, 1);
 }
