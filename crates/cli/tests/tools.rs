@@ -47,6 +47,17 @@ fn explain_puts_the_cheapest_candidate_at_the_top() {
 }
 
 #[test]
+fn explain_says_that_bands_win_by_a_rule() {
+    for (layout, is_banded) in [("512x64", true), ("16x64", false)] {
+        let call =
+            format!("explain alltoall --bytes 1536 --layout {layout} --latency 50us --bandwidth 100gbit");
+        let report = json(&mut shoal(&call));
+        let has = |field: &str, words| report[field].as_str().unwrap().contains(words);
+        assert_eq!([has("algorithm", "banded"), has("reason", "by a rule")], [is_banded; 2], "{report}");
+    }
+}
+
+#[test]
 fn explain_heeds_the_link() {
     let predict = |options| json(&mut shoal(&format!("explain allreduce --layout 64x4 {options}")));
     assert!(

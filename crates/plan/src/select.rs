@@ -62,6 +62,8 @@ pub struct Candidate {
     pub name: String,
     /// What the model predicts.
     pub cost: Cost,
+    /// Why it wins where it does, if that is a rule and not the model's prediction.
+    pub merit: Option<&'static str>,
     problem: Problem,
     build: Box<Build>,
     serves_smaller: bool,
@@ -78,13 +80,24 @@ impl Candidate {
             name.split_once(':').is_none_or(|(_, rest)| are_parameters(rest)),
             "{name} could not be asked for"
         );
-        Self { name, cost, problem: problem.clone(), build: Box::new(build), serves_smaller: false }
+        Self {
+            name,
+            cost,
+            merit: None,
+            problem: problem.clone(),
+            build: Box::new(build),
+            serves_smaller: false,
+        }
     }
 
     /// Says that the candidate can plan any call that differs only in having less data, since it takes all sizes from
     /// the builder.
     pub(crate) fn serving_smaller(self) -> Self {
         Self { serves_smaller: true, ..self }
+    }
+
+    pub(crate) fn with_merit(self, merit: Option<&'static str>) -> Self {
+        Self { merit, ..self }
     }
 
     /// Whether `name` is this candidate's, with or without the parameters.
@@ -139,7 +152,7 @@ pub fn choose(layout: &Arc<Layout>, call: &Call, machine: &Machine, preferred: O
         let problem = Problem::new(layout, call, machine);
         match SizeClass::of(call, layout).map(|class| class.winner(layout, machine)) {
             Some(Winner::Variant { name, cost, build }) => {
-                Candidate { name, cost, problem, build, serves_smaller: true }
+                Candidate { name, cost, merit: None, problem, build, serves_smaller: true }
             }
             Some(Winner::Algorithm(algorithm)) => cheapest_variant(&problem, algorithm),
             Some(Winner::Unknown) | None => problem.cheapest_of_all(),

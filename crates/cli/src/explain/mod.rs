@@ -76,7 +76,7 @@ pub fn explain(options: &Options) -> Result<()> {
     );
     candidates.sort_by_key(|candidate| candidate.name != chosen.name);
     let rows: Vec<_> = candidates.iter().map(row).collect();
-    let (reason, machine) = (reason(&rows), print::machine(&machine));
+    let (reason, machine) = (reason(&rows, candidates[0].merit), print::machine(&machine));
     let mut text = if options.json {
         let mut report = json!(rows[0]);
         report["reason"] = json!(reason);
@@ -131,9 +131,12 @@ fn row(Candidate { name, cost, .. }: &Candidate) -> Row {
 }
 
 /// Compares the winner with the runner-up. The rows are in order of predicted time.
-fn reason(rows: &[Row]) -> String {
+fn reason(rows: &[Row], merit: Option<&str>) -> String {
     let Row { algorithm: name, network_hops: hops, bytes_per_link: bytes, predicted_us } = &rows[0];
     let Some(rival) = rows.get(1) else { return format!("{name} wins: nothing else can make this call.") };
+    if let Some(merit) = merit {
+        return format!("{name} wins by a rule, and not by its predicted time: {merit}.");
+    }
     let margin_us = rival.predicted_us - predicted_us;
     if margin_us == 0.0 {
         return format!("{name} wins: it ties with {}, and comes first in the list.", rival.algorithm);

@@ -65,6 +65,9 @@ const LEAST_BANDED_NODES: usize = 5;
 const SUITED_NODES: usize = 64;
 const SUITED_LOCALS: RangeInclusive<usize> = 32..=64;
 
+const MERIT_OF_BANDS: &str =
+    "on many nodes of this size the link is the limit either way, and bands hold up small calls less";
+
 /// The largest slab of a band. A leader writes it within one hop's wait, and a step's slabs divide evenly among the leaders.
 const BANDED_SLAB_BYTES: usize = 48 << 10;
 
@@ -94,7 +97,8 @@ impl Algorithm for Streamed {
                     self.name(),
                     if shape.is_banded { ",banded=1" } else { "" }
                 );
-                Candidate::new(name, cost, problem, shape.build(problem, copies))
+                let merit = (shape.is_banded && suits_bands(problem)).then_some(MERIT_OF_BANDS);
+                Candidate::new(name, cost, problem, shape.build(problem, copies)).with_merit(merit)
             })
         };
         shapes.flat_map(variants).collect()
