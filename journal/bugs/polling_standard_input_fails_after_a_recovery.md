@@ -9,7 +9,7 @@ Found by a model that wrote none of the code, testing the fixes to the resilient
 **Fix.** Each commit notes whether the pipe has moved. One that has been idle since the restored checkpoint is withdrawn only until the next commit, and its stand-in is ready only when the pipe is.
 Leaving the pipe in place was rejected, since a model that reads its parameters in each pass would wait for ever.
 
-**Test.** `a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled` in [streams.rs](../../tests/suite/recovery/streams.rs), whose job was seen to fail without the fix. `a_polled_pipe_loses_no_command_in_silence_and_hangs_no_reader` holds the other side.
+**Test.** `a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled` in [keepers.rs](../../tests/suite/recovery/keepers.rs), whose job was seen to fail without the fix. `a_polled_pipe_repeats_no_command_in_silence_and_hangs_no_reader` holds the other side.
 
 **Cost.** Three system calls in each commit, if standard input is a pipe.
 

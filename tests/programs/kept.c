@@ -5,6 +5,7 @@
  *   SHARE   the rank's number, 1 unless given
  *   READS   rank 0 reads its number from standard input: in `setup`, or in each of the `steps`, or in `some` that have a line.
  *           With `all`, it is the input's size in MiB
+ *   WAITS   after the harm, each pass waits for a line: in its `setup`, or as its `steps` begin
  *   ORPHAN  each rank leaves a process that appends to this file
  *   IDLE    the ranks say `ready` at step 25, and count SIGUSR2 until they get SIGUSR1
  *   SPARES  the program sets SHOAL_SPARES to this
@@ -60,12 +61,14 @@ static void read_share(void) {
 static int model(void *unused) {
     (void)unused;
     int step = 0, sum = 0;
-    if (is("READS", "setup"))
+    if (is("READS", "setup") || (is("WAITS", "setup") && access("harmed", F_OK) == 0))
         read_share();
     if (is("READS", "all") && rank == 0)
         share = fread(malloc(1 << 28), 1 << 20, 1 << 8, stdin);
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("sum", &sum, 1, MPI_INT);
+    if (is("WAITS", "steps") && access("harmed", F_OK) == 0)
+        read_share();
     while (step < 40) {
         if (is("READS", "some"))
             share = 0;

@@ -149,6 +149,8 @@ pub struct Feeder {
     taken: usize,
     /// Whether they are a lost rank's, of whose steps nothing is known.
     is_inherited: bool,
+    /// How many of them a set-up had taken before any step read.
+    taken_by_setup: usize,
     /// The count of commits when the steps first read, and when they last did.
     read_by_steps: Option<(u64, u64)>,
     pipe: Option<Pipe>,
@@ -262,8 +264,14 @@ impl Feeder {
     }
 
     /// The model waits meanwhile. If it goes on from a checkpoint, the lines that its steps have read are not for it.
-    pub fn end_setup(&mut self, is_from_checkpoint: bool) -> io::Result<()> {
+    pub fn end_setup(&mut self, is_from_checkpoint: bool) -> crate::Result {
         let position = self.note_reading()?;
+        if self.read_by_steps.is_none() {
+            self.taken_by_setup = self.taken;
+        } else if is_from_checkpoint && position > self.taken_by_setup {
+            // The checkpoint may already hold what those lines did.
+            return Err(crate::Error::Final(READ_IN_STEPS.into()));
+        }
         let is_over = position == self.bytes.len() && self.beyond == Beyond::End;
         let Some(pipe) = &mut self.pipe else { return Ok(()) };
         pipe.is_in_steps = true;
@@ -273,7 +281,7 @@ impl Feeder {
         // Reads before the first commit may be part of each pass. Two commits after the last read show that the checkpoint is later.
         let is_idle = |(first, last)| first > 0 && word(Word::Commits).load(Relaxed) >= last + 2;
         let is_idle = !self.is_inherited && self.read_by_steps.is_some_and(is_idle);
-        self.go_on_from_taken((!is_idle).then_some(READ_IN_STEPS))
+        Ok(self.go_on_from_taken((!is_idle).then_some(READ_IN_STEPS))?)
     }
 
     /// After the loop, the model reads on where the last pass that could read has stopped.

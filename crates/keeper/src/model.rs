@@ -156,7 +156,7 @@ impl Model {
     }
 
     /// Acts on what it has said on its link. If that `is_ready` and has nothing, the model has hung up.
-    pub fn listen(&mut self, is_ready: bool, input: &mut Input, signals: &mut Signals) -> io::Result<()> {
+    pub fn listen(&mut self, is_ready: bool, input: &mut Input, signals: &mut Signals) -> crate::Result {
         let mut has_heard = false;
         while let Some(socket) = &self.link
             && let Some((request, file)) = link::receive(socket)

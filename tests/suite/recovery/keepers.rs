@@ -279,6 +279,18 @@ fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     );
 }
 
+/// The pipe stays open and idle until the job has ended. A set-up that got the steps' old command would carry it out twice.
+#[test]
+fn a_polled_pipe_repeats_no_command_in_silence_and_hangs_no_reader() {
+    for place in ["steps", "setup"] {
+        let job = format!("WAITS={place} HARM=kill READS=some shoal run --layout 3x1 $MODEL < pipe");
+        assert_refused(
+            &format!("mkfifo pipe; exec 7<> pipe; echo 7 >&7; {job}"),
+            "what the steps have read from standard input",
+        );
+    }
+}
+
 #[test]
 fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
     assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);
