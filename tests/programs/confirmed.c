@@ -1,5 +1,6 @@
 /* Commits and confirms every 10 steps. In the environment:
- *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit; "return" ends the loop;
+ *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit, and each rank
+ *           gives its own and its keeper's process id; "return" ends the loop;
  *           "sync" has the last commit written, and then idles; "abort" aborts
  */
 #include "check.h"
@@ -36,6 +37,8 @@ static int model(void *unused) {
             CHECK(code == MPI_SUCCESS, "the class is %s", class_of(code) == MPI_ERR_IO ? "MPI_ERR_IO" : "another");
             MPI_Barrier(WORLD);
         }
+        if (ends_by("idle"))
+            printf("idling: %d %d %d.\n", rank, getpid(), getppid()), fflush(stdout);
         if (rank == 0 && getenv("ENDING"))
             puts("ready"), fflush(stdout);
         while (getenv("ENDING"))

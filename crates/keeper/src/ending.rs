@@ -20,7 +20,7 @@ impl Keeper<'_> {
     pub fn finish(&mut self) -> ! {
         // What the model leaves running is now its launcher's business, and finalizing starts helpers that must be orphans.
         self.orphans = None;
-        self.close_way_back();
+        self.excuse_reserve();
         let (job, rank, hooks) = (self.comm.job(), self.comm.rank(), self.hooks);
         let conclude = |result: Result<(), Failure>| -> Result<(), Infallible> {
             let Err(failure) = result else { return Ok(()) };
@@ -76,7 +76,10 @@ impl Keeper<'_> {
     pub fn fail_for(&mut self, error: shoal::Error) -> ! {
         let failure = match &error {
             shoal::Error::Failure(it)
-                if matches!(it.kind, FailureKind::Evicted | FailureKind::NoMajority) =>
+                if matches!(
+                    it.kind,
+                    FailureKind::Evicted | FailureKind::NoMajority | FailureKind::NoQuorum
+                ) =>
             {
                 it
             }
@@ -88,7 +91,7 @@ impl Keeper<'_> {
         // The files of a rank that is out of the job may be another's by now.
         self.post.kill_model();
         self.orphans.iter().for_each(|orphans| orphans.kill());
-        if failure.kind == FailureKind::NoMajority {
+        if failure.kind != FailureKind::Evicted {
             (self.hooks.finish_saving)();
         }
         let headline = format!("rank {}: {}: {failure}", self.comm.rank(), caller());

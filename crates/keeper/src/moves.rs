@@ -190,6 +190,12 @@ impl<'job> Keeper<'job> {
         }
     }
 
+    /// For the end of the job. A keeper that a move has left may be frozen, and no recovery will leave it out any more.
+    pub fn excuse_reserve(&mut self) {
+        self.close_way_back();
+        self.comm.finish_without_others(self.last_move.as_ref().map(|it| &it.all));
+    }
+
     /// Lets the keepers in reserve end, and excuses any that has died before it could say that it has no rank.
     pub fn close_way_back(&mut self) {
         word(Word::HasWayBack).store(0, Relaxed);

@@ -13,7 +13,8 @@ use std::{io, thread};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::process::Signal;
 use shoal::progress::ending;
-use shoal::{Communicator, Operation};
+use shoal::{Communicator, Operation, link};
+use shoal_os::gate;
 use shoal_os::process::thread_with_stack;
 
 use crate::birth::Births;
@@ -219,15 +220,19 @@ impl Post {
     }
 
     /// Before a vote. A model that has begun to end, or may be acting on a request to end, gets the time to show how.
+    /// One that is held at its gate is not acting.
     pub fn settle(&mut self) {
         let start = Instant::now();
         self.step(Some(start));
         while let Some(model) = self.model.as_ref().filter(|it| it.ending.is_none() && it.trouble().is_none())
         {
             let is_at_work = model.session.stage == Stage::Running && model.phase != Phase::Leaving;
-            let request = signals::open_request().filter(|_| is_at_work).map(|(_, end)| end);
+            let is_held = u128::from(link::lease().load(SeqCst)) <= gate::now().as_nanos();
+            let request = signals::open_request().filter(|_| is_at_work && !is_held).map(|(_, end)| end);
             match request.max(model.is_ending().then_some(start + ENDING_TIME)) {
-                Some(deadline) if Instant::now() < deadline => self.step(Some(deadline)),
+                Some(deadline) if Instant::now() < deadline => {
+                    self.step(Some(deadline.min(Instant::now() + gate::PERIOD)))
+                }
                 _ => break,
             }
         }

@@ -7,8 +7,8 @@ use shoal::init::settings::Settings;
 use shoal::progress::report;
 use shoal::{Communicator, Failure, FailureKind};
 
-use crate::Hooks;
 use crate::limits::{NEWCOMER_POLL, NOTICE_PERIOD, REBUILD_PERIOD};
+use crate::{Hooks, signals};
 
 /// The bits of a vote's flags.
 const BITS: u32 = u32::BITS.ilog2();
@@ -89,6 +89,7 @@ impl<'job> Voter<'_, 'job> {
     }
 
     /// Repeats a vote until the network is back. The library ends the attempts at `SHOAL_OUTAGE_DEADLINE`, with another error.
+    /// SIGINT or SIGTERM ends them at once, since a model is held for as long as they last, and so cannot act on that.
     pub fn through_outages<T>(self, call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
         let mut next_notice = Instant::now();
         loop {
@@ -97,6 +98,9 @@ impl<'job> Voter<'_, 'job> {
                 result => return result,
             };
             (self.hooks.start_saving)();
+            if signals::is_ordered_to_end() {
+                return Err(shoal::Error::Failure(outage));
+            }
             if next_notice <= Instant::now() && self.comm.is_first_heard() {
                 let fault = self.comm.lost_member("the pass").unwrap_or(outage);
                 report(&format!("waiting for a quorum, until SHOAL_OUTAGE_DEADLINE, after: {fault}"));

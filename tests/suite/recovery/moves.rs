@@ -137,6 +137,28 @@ fn a_drain_does_not_wait_for_keepers_that_are_cut_off() {
 }
 
 #[test]
+fn sigterm_ends_a_job_that_has_left_out_a_node_which_is_still_cut_off() {
+    let site = Site::new();
+    let job = limping(&site, 1, "").options("--fault cut:node=1@3s").layout("3x1").start("going on from");
+    signal(&[Pid::from_raw(job.pid().cast_signed()).unwrap()], Signal::TERM);
+    let (status, printed) = job.await_end();
+    assert_eq!(status.code(), Some(143), "{printed}");
+}
+
+#[test]
+fn a_drained_node_that_freezes_does_not_fail_the_job() {
+    let site = Site::new();
+    let job = limping(&site, 1, "").layout("3x1").start(UNDER_WAY);
+    let keeper = latest(&job, 1).pids[1];
+    let mut drain = drain_command(&job, "node1").spawn().unwrap();
+    job.await_cue("rank 1 is on node3");
+    signal(&[keeper], Signal::STOP);
+    let printed = finish(&site, job);
+    assert!(printed.matches("is right").count() >= 3, "{printed}");
+    drain.wait().unwrap();
+}
+
+#[test]
 fn ranks_go_back_from_a_node_that_computes_other_bits_or_fails() {
     for (words, why) in [
         ("strange=node3", "the new one computes other values"),

@@ -1,7 +1,9 @@
 //! However a job ends, its latest confirmed checkpoint is on disk. The model is confirmed.c, of which only step 10 is ever due.
 
+use std::ops::Range;
+
 use rustix::process::{Pid, Signal, kill_process};
-use shoal_tests::{Job, Program};
+use shoal_tests::{Job, Program, Running};
 
 use super::checkpoints::{Site, assert_failed, assert_finished};
 
@@ -15,6 +17,26 @@ fn model_on(layout: &str, site: &Site, settings: &str) -> Job {
         .layout(layout)
 }
 
+/// Each rank that idles, with the process ids of its model and its keeper.
+fn idlers(printed: &str) -> Vec<Vec<i32>> {
+    let lines = printed.lines().filter_map(|line| line.strip_prefix("idling: ")?.strip_suffix('.'));
+    lines.map(|line| line.split(' ').map(|word| word.parse().unwrap()).collect()).collect()
+}
+
+/// Once all four ranks idle behind their third checkpoint, stops the `victims` with their keepers, and then sends those `signal`.
+fn strike_when_idle(job: Job, victims: Range<i32>, signal: Signal) -> Running {
+    let job = job.start("ready");
+    job.await_printed("that all ranks idle", |printed| idlers(printed).len() == 4);
+    let idlers = idlers(&job.printed());
+    for signal in [Signal::STOP, signal] {
+        for &pid in idlers.iter().filter(|it| victims.contains(&it[0])).flat_map(|it| it[1..].iter().rev()) {
+            // A model dies with its keeper.
+            _ = kill_process(Pid::from_raw(pid).unwrap(), signal);
+        }
+    }
+    job
+}
+
 #[track_caller]
 fn assert_next_job_starts_from(site: &Site, resume: &str, step: &str) {
     let run = model(site, &format!("SHOAL_RESUME={resume}")).run();
@@ -25,11 +47,12 @@ fn assert_next_job_starts_from(site: &Site, resume: &str, step: &str) {
 
 #[test]
 fn a_job_that_loses_a_node_and_has_no_spares_saves_its_checkpoint_first() {
-    for (layout, node) in [("2x2", 0), ("3,1", 0), ("3,1", 1)] {
-        let (site, fault) = (Site::new(), format!("--fault kill:node={node}@5s"));
-        let run = model_on(layout, &site, "ENDING=idle").options(&fault).run();
-        assert_failed(&run, "0 spares are left");
-        assert!(run.stdout.contains("ready") && run.stderr.contains("checkpoint 3 is saved in"), "{run}");
+    for (layout, node) in [("2x2", 0..2), ("3,1", 0..3), ("3,1", 3..4)] {
+        let site = Site::new();
+        let (status, printed) =
+            strike_when_idle(model_on(layout, &site, "ENDING=idle"), node, Signal::KILL).await_end();
+        assert!(!status.success() && printed.contains("0 spares are left"), "{printed}");
+        assert!(printed.contains("checkpoint 3 is saved in"), "{printed}");
         assert_next_job_starts_from(&site, "on", "30");
     }
 }
@@ -37,8 +60,9 @@ fn a_job_that_loses_a_node_and_has_no_spares_saves_its_checkpoint_first() {
 #[test]
 fn a_job_that_waits_for_spares_saves_its_checkpoint_first() {
     let site = Site::new();
-    let options = format!("--join-dir {} --fault kill:node=1@5s", site.path("join").display());
-    let job = model(&site, "ENDING=idle").options(&options).start("checkpoint 3 is saved in");
+    let options = format!("--join-dir {}", site.path("join").display());
+    let job = strike_when_idle(model(&site, "ENDING=idle").options(&options), 2..4, Signal::KILL);
+    job.await_cue("checkpoint 3 is saved in");
     job.await_cue("waiting for more to join");
     job.end_with(Signal::KILL);
     assert_next_job_starts_from(&site, "on", "30");
@@ -47,8 +71,22 @@ fn a_job_that_waits_for_spares_saves_its_checkpoint_first() {
 #[test]
 fn half_of_a_job_saves_the_checkpoint_without_a_quorum() {
     let site = Site::new();
-    let job = model(&site, "ENDING=idle").options("--fault pause:node=0@5s");
-    job.start("checkpoint 3 is saved in").end_with(Signal::KILL);
+    let job = strike_when_idle(model(&site, "ENDING=idle"), 0..2, Signal::STOP);
+    job.await_cue("checkpoint 3 is saved in");
+    job.end_with(Signal::KILL);
+    assert_next_job_starts_from(&site, "on", "30");
+}
+
+/// The model is held, so it cannot act on the signal. The other half stays stopped, since only the keepers get it.
+#[test]
+fn sigterm_ends_keepers_that_lack_a_quorum_once_they_have_saved_the_checkpoint() {
+    let site = Site::new();
+    let job = strike_when_idle(model(&site, "ENDING=idle"), 0..2, Signal::STOP);
+    job.await_cue("waiting for a quorum");
+    let keepers = idlers(&job.printed()).into_iter().filter(|it| it[0] >= 2).map(|it| it[2]);
+    keepers.for_each(|pid| kill_process(Pid::from_raw(pid).unwrap(), Signal::TERM).unwrap());
+    let (status, printed) = job.await_end();
+    assert!(!status.success(), "{printed}");
     assert_next_job_starts_from(&site, "on", "30");
 }
 

@@ -38,6 +38,12 @@ impl<'job> Communicator<'job> {
         self.job.runtime.with(|engine| engine.set_working(is_working));
     }
 
+    /// Says that the job finishes with these members. Keepers that a move has left with no rank are then excused, such as the
+    /// other members of `former`.
+    pub fn finish_without_others(&self, former: Option<&Self>) {
+        self.job.runtime.with(|engine| engine.finish_as(self.raw.comm, former.map(|it| it.raw.comm)));
+    }
+
     /// Ends this process alone, with status 0. That is no failure, but no member may be waiting for it.
     pub fn retire(&self) -> ! {
         self.job.runtime.retire()

@@ -151,12 +151,20 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
-    /// program has recovered from, and idle spares.
+    /// program has recovered from, [outsiders](Self::finish_as), and idle spares.
     pub fn excused(&self) -> Vec<Process> {
-        let worker @ Worker { health: Health { view, report, summoned, .. }, everybody, config, .. } =
-            &self.worker;
+        let worker @ Worker {
+            health: Health { view, report, summoned, outsiders, .. },
+            everybody,
+            config,
+            ..
+        } = &self.worker;
         let (layout, failure_log) = (everybody.layout(), &view.failure_log);
-        let recovered = failure_log.recovered.union(&report.recovered).intersection(&failure_log.failed());
+        let recovered = failure_log
+            .recovered
+            .union(&report.recovered)
+            .intersection(&failure_log.failed())
+            .union(outsiders);
         let taken = failure_log.recruited.union(summoned);
         let idle = (layout.size() - config.spares..layout.size())
             .filter(|&spare| !taken.contains(worker.sorted_index(spare)));
@@ -166,6 +174,7 @@ impl<F: Fabric> Engine<F> {
             .chain(idle)
             .collect();
         excused.sort_unstable();
+        excused.dedup();
         excused
     }
 

@@ -220,6 +220,18 @@ impl<F: Fabric> Engine<F> {
         self.worker.request_receipt();
     }
 
+    /// Says that only the members of `team` have work left. So the end of another is no loss if that has been
+    /// [without work](Self::set_working), or is a member of `former`. That holds even if nobody has found it to have failed.
+    pub fn finish_as(&mut self, team: CommId, former: Option<CommId>) {
+        let members = |id: CommId| -> RangeSet {
+            self.comms[&id].peer_table.group.processes().map(|it| self.worker.sorted_index(it)).collect()
+        };
+        let (team, former) = (members(team), former.map(members).unwrap_or_default());
+        let health = &mut self.worker.health;
+        health.report.recovered.add(&former.without(&team));
+        health.outsiders = health.view.failure_log.recovered.union(&health.report.recovered).without(&team);
+    }
+
     /// How many more nodes may join and bring spares for `comm`. None can if it has lost a rank of another program,
     /// or if the job has no timeouts and so holds no votes.
     pub fn vacancies(&self, comm: CommId) -> usize {

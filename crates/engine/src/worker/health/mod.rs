@@ -58,6 +58,8 @@ pub(crate) struct Health {
     pub departed_members: Vec<Process>,
     /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
     pub summoned: RangeSet,
+    /// The processes that have no part in the end of the work, as far as the program has said so.
+    pub outsiders: RangeSet,
     /// How many of this process's shrinks and rebuilds have succeeded.
     pub recoveries: u64,
     pub outages: Outages,
