@@ -14,6 +14,19 @@ That model did write the tests of [the tree of ushers](agreement-tree.md) and of
 
 `other_units.f90` had stopped entering the loop from Fortran. After this check it enters from both languages.
 
+### What was restored since
+
+| Test | Now |
+|---|---|
+| Repeated sums | **Not restored.** Beside other jobs it measures the scheduler, and fails in a quarter of starved runs. It stays alone, with the starved case as a known issue |
+| The Fortran and Python models | Each runs on in MPI calls after killing its keeper, until that death ends it. It only stops short of the next commit or barrier, so the fault cannot move |
+| The stalled aggregator | Both orders run. In the second its write may succeed, but only with every rank's rows in the file. In both, the later write is read back |
+| `passes_on` | Between nodes each case runs without compression, as at 534e97cc, and again with the default |
+| A blocking read of a polled pipe, dropped earlier | Back, before and after the first protect. It found [a wrong answer](bugs/set-up-gets-the-steps-input.md) |
+| `matmul` on an array with a count, dropped earlier | The old program passed by luck: the array got back the block that it had just freed. With a free block before it, it moves and is refused. The suite demands the right sum or that refusal, and [the known issue](../tests/known/matmul_moves_a_protected_array) is back |
+| Three deadlocks in `status.rs` | They raced the error that ends a deadlock after 20 s. `SHOAL_MESSAGE_DEADLINE` now keeps them, and the assertions are the same |
+| Three faults in `saving.rs` | They struck at 5 s, and assumed three commits by then. They now strike once every rank has said that it idles behind the third |
+
 ## As strict, or stricter
 
 - The simulator's check of released payloads no longer excuses guarded frames, and a new test shows that it can fail.

@@ -60,5 +60,5 @@ A forecast on hosts with the kernel's network then met faults drawn from seeds, 
 | Seeds | What happened |
 |---|---|
 | 11, 40 | Ten models were killed before any new checkpoint was confirmed, so the job gave up, as the manual says |
-| 68, 73 | In an outage of the whole network, ranks that had asked for error codes got theirs after 12 s, within 0.2 s of its end. A rank that is out of touch [is held](gate.md), so it cannot get one sooner |
+| 68, 73 | In an outage of the whole network, ranks that had asked for error codes got theirs after 12 s, within 0.2 s of its end. A rank that is out of touch [is held](gate.md), so it cannot get one sooner. That is [a known issue](../tests/known/held_model_gets_its_error_late) |
 | 45 | The script failed, since it found fewer than three living ranks, perhaps between two passes. It was not judged |

@@ -38,7 +38,7 @@ Counts are the record's checks and jobs, unless another source is named.
 | Groups with no failed member carry on | promises.md 3 | held | 3,616 in 14 |
 | No fault, no error; a short pause or a suspension only delays | promises.md 3 | held | 40,843 in 40, and 21,703 in 9 |
 | Data goes round a broken link | README | held | 5,696 in 10. The testbed's miss is below |
-| A node that passes no data is left out | by-hand.md | held here, **broke** before | At 63481701, [with 48 open files](../tests/known/shrink_keeps_a_cut_off_node_with_few_files). Not mended |
+| A node that passes no data is left out | by-hand.md | held here, **broke** before | At 63481701, [with 48 open files](bugs/repairs-take-the-checks-file.md). Not mended |
 | Only a certain deadlock is an error | diagnosing.md | held | 24 legal long waits ended well, and a real deadlock was found |
 | A failed rank stays failed | promises.md 3 | held | 37 in 14 |
 | A restarted node never answers as its former self | Brief | held | The history's `restart`, and two seeds of the audit |
@@ -50,7 +50,7 @@ Counts are the record's checks and jobs, unless another source is named.
 | Agreements return within 30 s | promises.md 4 | held | 18,430 in 40. The history's slowest took 24.4 s |
 | Nobody healthy is left out, not even by an outage | promises.md 4 | held | 51 in 19, and 4 in 4 |
 | Status 0 means that the job has finished | promises.md 4 | held | 273 in 40 |
-| A job that has finished has status 0, also without its reserve | design/moves.md | **broke** | It held in 381 checks. But [a drained node that freezes](../tests/known/frozen_drained_node_fails_a_finished_job) gives 137, with right results. It does so at 63481701 too. Not mended |
+| A job that has finished has status 0, also without its reserve | design/moves.md | **broke** | It held in 381 checks. But [a drained node that freezes](bugs/frozen-drained-node.md) gives 137, with right results. It does so at 63481701 too. Not mended |
 | The default handler ends the job with one report, and nothing is left | promises.md 4 | held | Three seeds of the audit and a probe. Leftovers were looked for in all 40 |
 | Strangers change nothing | promises.md 5 | held | Only two seeds of the audit |
 | Synced data is in the file, and a left-out rank does not spoil it | promises.md 6 | held | 2,261 in 21, and 125 in 21 |

@@ -9,8 +9,8 @@ The earlier trials of those had seldom killed a rank. These ran on real processe
 |---|---|
 | [A move could lose a confirmed checkpoint](trial-of-moves.md#a-second-trial-a-move-could-lose-a-confirmed-checkpoint) to the loss of one node or rack | Mended |
 | Under PBS or LSF, once one machine had ended, 30 s in which `mpiexec` heard no other ended a healthy job. That takes an outage while its own node has no ranks, or a suspension that spares it | Mended: while over half of the machines are left, it waits out `SHOAL_OUTAGE_DEADLINE`. Shown by a suspension of 36 s, before and after |
-| With 48 open files, a shrink can keep a node whose TCP is blocked: 3 of 12 jobs, 2 of 12 at 8c0cde75, and none of 12 with 1,024 files | [Listed](../tests/known/shrink_keeps_a_cut_off_node_with_few_files). It costs a round of recovery |
-| A drained node that freezes gives a finished job status 137 | [Listed](../tests/known/frozen_drained_node_fails_a_finished_job). [The record](record-after-batches.md) found it |
+| With 48 open files, a shrink can keep a node whose TCP is blocked: 3 of 12 jobs, 2 of 12 at 8c0cde75, and none of 12 with 1,024 files | [Listed](bugs/repairs-take-the-checks-file.md). It costs a round of recovery |
+| A drained node that freezes gives a finished job status 137 | [Listed](bugs/frozen-drained-node.md). [The record](record-after-batches.md) found it |
 | Ranks that wait for each other on purpose, until a third revokes their communicator, get the deadlock error after 20 s | The manual now says so |
 
 ## What held

@@ -192,6 +192,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Writes whose requests were freed passed a commit](freed-write-slips-through-a-commit.md)
 - [Freeing a communicator whose agree had no quorum failed every rank](freeing_after_an_agree_without_quorum_fails_all.md)
 - [One outage failed all later `_from_group` calls](from_group_fails_for_good_after_an_outage.md)
+- [A drained node that freezes gave a finished job status 137](frozen-drained-node.md)
 - [A frozen node held its launcher after the job had ended](frozen-node-held-its-launcher.md)
 - [A wrapper that tried again with other arguments held a finished job](frozen_ranks_retrying_wrapper_hangs_shoal_run.md)
 - [A full Btrfs disk left a file in atomic mode locked](full-btrfs-lock.md)
@@ -420,6 +421,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A relative seek undid another thread's write](relative-seek.md)
 - [A relay with few files failed a link with a way round](relay-with-few-files.md)
 - [Notices that pushed each other out of a full view were announced again and again](renewed-notices.md)
+- [With few files, a shrink kept a node that was cut off](repairs-take-the-checks-file.md)
 - [Ranks that went back from a shrink to an agree cleared one that had missed it](repeated_agree_leaves_its_share_in_the_witness.md)
 - [After an outage, a vote got another's result or put healthy ranks out](repeats-after-an-outage.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](replaced-descriptors.md)
@@ -498,6 +500,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A send-and-receive kept its error until its send was taken](sendrecv-kept-its-error.md)
 - [A failed `MPI_Sendrecv` hid that it had taken a message](sendrecv-swallows-a-message.md)
 - [The launcher crashed where its session had no number](session-zero.md)
+- [A later set-up got a line that the steps had already used](set-up-gets-the-steps-input.md)
 - [Another user could share a port of the job's](shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](shared-windows.md)
 - [`Communicator::ship` dropped a block if a rank was listed twice](ship-drops-a-block.md)
@@ -511,6 +514,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A signal to a batch job killed its watchers](signal-killed-the-watchers.md)
 - [The handler of SIGPIPE was visible after `MPI_Finalize`](sigpipe_handler_is_not_hidden.md)
 - [SIGTERM ended idle spares though the program handled it](sigterm-killed-idle-spares.md)
+- [SIGTERM did not end a node that was cut off](sigterm-waits-for-a-quorum.md)
 - [SIGTERM did not end the loop's wait for spares](sigterm_does_not_end_the_wait_for_spares.md)
 - [SIGTERM does not end the wait for spares if the missing node fell silent](sigterm_leaves_the_wait_for_a_silent_nodes_spare.md)
 - [In atomic mode, the size showed part of a write](size-in-atomic-mode.md)

@@ -1,5 +1,5 @@
 ! usage: moving WAY    Protected arrays move in each step, and nothing names them again. With CRASH set, rank 1 crashes once.
-! In the ways gone, gaps and scalar, they cannot be followed.
+! In the ways gone, gaps and scalar, they cannot be followed. In the way counted, one is named with a count, and so is not.
 module moving_state
 #include "binding.inc"
   type layer
@@ -13,6 +13,7 @@ module moving_state
 contains
   subroutine model
     real, allocatable :: fresh(:, :), blocker(:, :)
+    real(8), allocatable, volatile :: gap(:)
     real(8) :: layers(1000, 2), weights(2) = 1, total
     integer :: rank, i, unit, failed, crash_length, ierror
     character(8) :: way
@@ -20,16 +21,23 @@ contains
     call get_environment_variable('CRASH', length=crash_length)
     call MPI_Comm_rank(MPI_COMM_WORLD, rank, ierror)
     step = 0
+    allocate (gap(3000), source=0.0_8)
     ocean%level = [(i + rank, i=1, 1000)]
     if (allocated(salt)) deallocate (salt)
     allocate (salt(-3:-1, 0:4), source=rank + 1.0)
     allocate (now(0:7), next(0:7), source=1_8)
     call MPIX_Checkpoint_protect('step', step, 1, MPI_INTEGER, ierror)
-    call MPIX_Checkpoint_protect('level', ocean%level, ierror)
+    if (way == 'counted') then
+      call MPIX_Checkpoint_protect('level', ocean%level, 1000, MPI_REAL8, ierror)
+    else
+      call MPIX_Checkpoint_protect('level', ocean%level, ierror)
+    end if
     call MPIX_Checkpoint_protect('salt', salt)
     call MPIX_Checkpoint_protect('now', now)
     call MPIX_Checkpoint_protect('arrivals', arrivals)
     if (way == 'scalar') call MPIX_Checkpoint_protect('alone', alone)
+    ! Otherwise `matmul` would mostly get back the block that it has just freed.
+    deallocate (gap)
     do while (step < 20)
       total = ocean%level(500) + salt(-1, 4) + now(7)
       call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_REAL8, MPI_SUM, MPI_COMM_WORLD, ierror)

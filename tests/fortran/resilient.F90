@@ -25,10 +25,11 @@ subroutine model
   first = step + 1
   do step = first, 30
     if (step == 25) call MPIX_Checkpoint_wait(ierror)
-    if (step == 25 .and. rank == 1 .and. .not. replacement) then
-      call kill(getppid(), 9)
-      call kill(getpid(), 9)
-    end if
+    if (step == 25 .and. rank == 1 .and. .not. replacement) call kill(getppid(), 9)
+    ! The model runs on until its keeper's death ends it. However long that takes, it must not reach the next commit.
+    do while (step == 30 .and. rank == 1 .and. .not. replacement)
+      call sleep(1)
+    end do
     cells(2, :) = cells(2, :) + step
     call MPI_Allreduce(sum(cells), total, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
     if (mod(step, 10) == 0) call MPIX_Checkpoint_commit(ierror)

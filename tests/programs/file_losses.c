@@ -472,25 +472,42 @@ static void *hear_of_crash(void *unused) {
     return unused;
 }
 
+static bool row_holds(int row, char letter) {
+    char bytes[4096];
+    int descriptor = open("tide", O_RDONLY);
+    bool is_whole = pread(descriptor, bytes, sizeof bytes, row * sizeof bytes) == sizeof bytes;
+    close(descriptor);
+    return is_whole && bytes[0] == letter && !memcmp(bytes, bytes + 1, sizeof bytes - 1);
+}
+
 /* Rank 0 stalls with the others' data in hand, and rank 2 crashes. Rank 2 may have done all its part by then, so rank 0's call
- * is sure to fail only if rank 0 has heard of the crash before it goes on. */
+ * is sure to fail only if rank 0 has heard of the crash before it goes on. With an argument it does not wait for that.
+ * It may then succeed, but only with all the data in the file. */
 static void stalled_aggregator(void) {
     static char data[2][4096];
     MPI_Datatype row;
     MPI_Type_contiguous(sizeof data[0], MPI_CHAR, &row);
     open_as("tide", NEW), view((1 + rank) * sizeof data[0], MPI_CHAR, resized(row, size * sizeof data[0]), "native");
     stalls_in_write = rank == 0;
+    memset(data, 'a' + rank, sizeof data);
     pthread_t listener;
-    if (rank == 0)
+    if (rank == 0 && argument)
+        announce("heard");
+    else if (rank == 0)
         pthread_create(&listener, NULL, hear_of_crash, NULL), pthread_detach(listener);
     if (rank == 2)
         CHECK(!system("(until [ -e stalled ]; do sleep 0.01; done; kill -9 $PPID) &"), "no shell");
-    CHECK(MPI_File_write_all(file, data, sizeof data, MPI_CHAR, IGNORE), "the write has succeeded");
+    bool has_succeeded = MPI_File_write_all(file, data, sizeof data, MPI_CHAR, IGNORE) == MPI_SUCCESS;
+    CHECK(!has_succeeded || (argument && rank == 0), "the write has succeeded");
+    for (int index = 0; has_succeeded && index < 2 * size; index++)
+        CHECK(row_holds(1 + index, 'a' + index % size), "the write has succeeded without row %d", index);
     if (rank == 1) {
+        memset(data, 'n', sizeof data);
         int error = MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE);
         puts(class_of(error) == MPI_ERR_FILE_IN_USE ? "refused" : "written"), fflush(stdout);
         await("heard"), announce("go"), await("ended");
-        puts(MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE) ? "refused" : "written"), fflush(stdout), announce("checked");
+        error = MPI_File_write_at(file, 0, data, sizeof data[0], MPI_CHAR, IGNORE);
+        puts(error ? "refused" : row_holds(2, 'n') ? "written" : "lost"), fflush(stdout), announce("checked");
     }
     announce("ended"), await("checked");
 }

@@ -18,7 +18,7 @@ mod long {
 
 use std::process::Command;
 
-use shoal_tests::Program;
+use shoal_tests::{Job, Program};
 
 /// Layouts and placements, each awkward in its own way.
 const SHAPES: [(&str, &str); 7] = [
@@ -34,7 +34,22 @@ const SHAPES: [(&str, &str); 7] = [
 /// With every setting at its default.
 #[track_caller]
 fn passes_on(layout: &str, placement: &str, program: &str, case: &str) {
-    Program::test(program).job(case).layout(layout).place(placement).may_compress().run().assert_passed();
+    passes_with_and_without(layout, placement, program, case, Job::may_compress);
+}
+
+/// Between nodes, a case runs without compression, and again as `compression` sets it.
+#[track_caller]
+fn passes_with_and_without(
+    layout: &str,
+    placement: &str,
+    program: &str,
+    case: &str,
+    compression: fn(Job) -> Job,
+) {
+    if !layout.starts_with("1x") {
+        passes_uncompressed_on(layout, placement, program, case);
+    }
+    compression(Program::test(program).job(case).layout(layout).place(placement)).run().assert_passed();
 }
 
 /// For a case that measures its memory, which must not depend on how fast start-up has found the links.
@@ -43,17 +58,12 @@ fn passes_uncompressed_on(layout: &str, placement: &str, program: &str, case: &s
     Program::test(program).job(case).layout(layout).place(placement).run().assert_passed();
 }
 
-/// By default the measured link decides on compression. So one shape always has it, and one never.
+/// By default the measured link decides on compression. So one shape always has it.
 #[track_caller]
 fn passes_on_every_shape(program: &str, case: &str) {
     for (layout, placement) in SHAPES {
-        let job = Program::test(program).job(case).layout(layout).place(placement);
-        let job = match layout {
-            "4,1,2" => job.compressing(),
-            "3x3" => job,
-            _ => job.may_compress(),
-        };
-        job.run().assert_passed();
+        let compression = if layout == "4,1,2" { Job::compressing } else { Job::may_compress };
+        passes_with_and_without(layout, placement, program, case, compression);
     }
 }
 

@@ -15,6 +15,11 @@ fn job(case: &str) -> Job {
     Program::test("troubles").job(case).layout("16x64")
 }
 
+/// Starts a job that deadlocks, and that stays so for as long as it takes to look at it.
+fn start_deadlocked(job: Job) -> Running {
+    job.env("SHOAL_MESSAGE_DEADLINE", "1h").start("troubled")
+}
+
 fn status(job: &Running) -> Command {
     let mut shoal = Command::new(built("prefix/bin/shoal", "make"));
     shoal.arg("status").arg(job.pid().to_string());
@@ -117,13 +122,13 @@ fn links_that_cannot_be_judged_are_not_called_healthy() {
 #[test]
 fn ranks_in_collectives_of_two_groups_are_named_with_both() {
     let verdict = ["HELD UP: rank 613 (node9", "in barrier #1", "wait in allreduce"];
-    shows(&job("crossed").start("troubled"), &verdict, &["for rank 613\n", "for ranks 1,3,5,7 and 507 more"]);
+    shows(&start_deadlocked(job("crossed")), &verdict, &["for rank 613\n", "for ranks 1,3,5,7 and 507 more"]);
 }
 
 #[test]
 fn ranks_that_have_started_a_nonblocking_collective_have_arrived() {
     let verdict = ["HELD UP: rank 613 (node9", "in receive from rank 0 (tag 0)", "wait in barrier"];
-    shows(&job("unfinished").start("troubled"), &verdict, &["for rank 613\n", "polling"]);
+    shows(&start_deadlocked(job("unfinished")), &verdict, &["for rank 613\n", "polling"]);
 }
 
 /// With timeouts, the job would itself fail within ten seconds, and say why.
@@ -185,7 +190,7 @@ fn so_is_a_dead_node() {
 #[test]
 fn idle_spares_are_not_blamed_for_a_deadlock() {
     let job =
-        Program::test("troubles").job("deadlocked").layout("3x2").options("--spares 2").start("troubled");
+        start_deadlocked(Program::test("troubles").job("deadlocked").layout("3x2").options("--spares 2"));
     std::thread::sleep(std::time::Duration::from_secs(1));
     shows(&job, &["WAITING: ranks 0-5", "receive"], &["ranks 6-7", "standing by as a spare"]);
 }

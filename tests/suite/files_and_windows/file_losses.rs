@@ -199,8 +199,10 @@ fn a_shared_write_after_the_others_close_has_failed_overwrites_nothing() {
 
 #[test]
 fn a_file_is_refused_while_an_aggregator_of_a_failed_write_has_old_data_in_hand() {
-    let run = under_faults("stalled_aggregator", "");
-    assert!(run.stdout.contains("refused\nwritten"), "{run}");
+    for case in ["stalled_aggregator", "stalled_aggregator 1"] {
+        let run = under_faults(case, "");
+        assert!(run.stdout.contains("refused\nwritten") && !run.stderr.contains("has succeeded"), "{run}");
+    }
 }
 
 #[test]

@@ -46,6 +46,20 @@ fn fortran_arrays_are_followed_through_move_alloc_matmul_and_pointer_assignments
     assert_keeps_its_sum(&fortran("wide", "-DBINDING=mpi -freal-4-real-8 -O3"), "");
 }
 
+/// The standard leaves the array in place, and gfortran may not. That it is then refused is a known issue.
+#[test]
+fn an_array_with_a_count_is_never_wrong_though_matmul_moves_it() {
+    let program = fortran("f08", "-DBINDING=mpi_f08");
+    let followed = run("", &program, "");
+    for counted in ["", "CRASH=1"].map(|settings| run(settings, &program, "counted")) {
+        if counted.status.success() {
+            assert_eq!(counted.value("sum"), followed.value("sum"), "{counted}");
+        } else {
+            assert_failed(&counted, "the protected array `level` has been freed");
+        }
+    }
+}
+
 #[test]
 fn what_fortran_cannot_follow_is_refused() {
     let program = fortran("f08", "-DBINDING=mpi_f08");

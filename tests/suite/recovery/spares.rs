@@ -277,7 +277,8 @@ def model() -> None:
         with open(__file__, 'a') as script:
             script.write(os.environ['EDIT'])
         os.kill(os.getppid(), 9)
-        os.kill(os.getpid(), 9)
+        while True:
+            MPI.COMM_WORLD.Iprobe()
     MPI.COMM_WORLD.Barrier()
 shoal_checkpoint.run_resilient(model)
 ";
