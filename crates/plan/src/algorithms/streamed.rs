@@ -23,6 +23,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use super::chunked;
 use crate::builder::{PlanBuilder, Ring, await_one, copy, cut, cut_bytes};
 use crate::limits::{
     DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES, ZERO_COPY_BYTES,
@@ -65,6 +66,9 @@ const LEAST_BANDED_NODES: usize = 5;
 const SUITED_NODES: usize = 64;
 const SUITED_LOCALS: RangeInclusive<usize> = 32..=64;
 
+const MERIT_OF_BANDS: &str =
+    "on many nodes of this size the link is the limit either way, and bands hold up small calls less";
+
 /// The largest slab of a band. A leader writes it within one hop's wait, and a step's slabs divide evenly among the leaders.
 const BANDED_SLAB_BYTES: usize = 48 << 10;
 
@@ -85,6 +89,7 @@ impl Algorithm for Streamed {
         let variants = |shape: Shape| {
             shape.local_variants(problem).map(move |(copies, local_ns)| {
                 let mut cost = plain.cost(problem, local_ns);
+                cost.time_ns += chunked::surcharge_ns(problem);
                 if shape.is_banded {
                     // Where bands suit, the link is the limit with or without them. They win by what they spare the steps.
                     cost.time_ns = if suits_bands(problem) { cost.time_ns - 1 } else { 2 * cost.time_ns };
@@ -94,7 +99,8 @@ impl Algorithm for Streamed {
                     self.name(),
                     if shape.is_banded { ",banded=1" } else { "" }
                 );
-                Candidate::new(name, cost, problem, shape.build(problem, copies))
+                let merit = (shape.is_banded && suits_bands(problem)).then_some(MERIT_OF_BANDS);
+                Candidate::new(name, cost, problem, shape.build(problem, copies)).with_merit(merit)
             })
         };
         shapes.flat_map(variants).collect()
