@@ -32,11 +32,36 @@ The first build gained half as much: 41 to 45 us against 52 to 60, in drafts on 
 The same build has one more change, which was not timed by itself: a block that leaves at once takes no request, and carries the credit that its receiver is owed.
 
 ## The price
-- **A late porter holds up ranks that are not its neighbours,** until their senders' loss timers run. That is 0.4 ms if a sender is waiting in a call, and a tick or two of 200 ms if it computes.
-  So only a call within 1 ms of the last makes bundles, and a miss stops them for 32 to 65,536 calls. [A simulated test](../crates/sim/tests/sim/messages/bundles.rs) keeps each rank away for 5 s in turn, and no bystander waits for 1 s.
+- A late porter holds up ranks that are not its neighbours for 0.4 ms, as [below](#a-late-porter). So only a call within 1 ms of the last makes bundles, and a miss stops them for 32 to 65,536 calls.
 - With 2% of packets lost on 3x3, 300 calls took 21 and 22 s, against 22 and 23 without bundles.
 - An early rank spins for up to 16 us before it sends.
 - The gain is that of sends at 12 us each. No real adapter was timed. Where a send costs 3 us, handing out will take most of it.
+
+## A late porter
+
+The first design left it to each sender's loss timer to get round a porter that had not come. A sender that had finished its call and computed took up to 400 ms over that. It broke the promise that a neighbourhood call waits for neighbours only.
+
+| Way | Verdict |
+|---|---|
+| Take bundles out | Not needed |
+| Each sender stays until its block is acknowledged | Not built. That comes only with the next call |
+| Only a rank that has been heard in this call is a porter | Not built. In a call that all begin together, none has been |
+| **The porter is one whose block the carrier awaits, in a blocking call** | Built. The carrier cannot leave before the porter has entered, nor the porter before it has read the bundle. After 0.4 ms the carrier sends the datagrams singly |
+
+So nonblocking and persistent calls make no bundles now, nor do calls off the main thread. A rank that helps its crew while it waits sends single datagrams.
+
+Release builds on 4x4, in turn, on 16 cores of a busy machine:
+
+| | Before | Now |
+|---|---|---|
+| The longest wait of a rank that is no neighbour of one that is 0.5 s late, in ms. Three runs of eight late ranks (measured, on loopback) | 30, 31, 37 | 0.50, 0.48, 0.53 |
+| `fields`, us for a neighbourhood call (emulated, `--tuned --direct`) | 22.2, 35.5, 21.3, 20.8, 21.3, 28.5, 20.1 | 20.7, 24.4, 20.8, 20.5, 21.7, 20.0, 19.3 |
+
+So it costs that benchmark nothing. The loss for nonblocking calls was not timed, and is presumably the whole gain of bundles.
+[A simulated test](../crates/sim/tests/sim/messages/bundles.rs) keeps each rank away for 5 s in turn, in graphs with and without one-way edges, and allows a bystander 1 ms and a round trip. The first design failed it with 20 ms.
+Simulated ranks take turns, so there a carrier has only its own datagrams.
+
+**What remains.** A carrier or a porter that is *stopped inside the call* while it has a bundle costs what a lost packet does: up to 400 ms, if the sender computes. A porter that comes after a recall hands out doubles, which hide as many lost datagrams from the count of losses.
 
 ## What is left
 A call still takes 20 us more than the bare one. The bare program has no cipher, numbers, copies for resending, matching or lock. In a trace of the first draft, about 12 us pass between a rank's last read and its next send, and it is
