@@ -476,6 +476,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Rget` succeeded without its data](rget-without-its-data.md)
 - [A right sum of `real(16)` was refused for a `real(10)` that MPI never saw](right_sum_of_quads_is_refused_for_another_files_real_10.md)
 - [A stalled muster had all answer all, and still missed a rejection](roll-call-of-a-muster.md)
+- [`MPI_Init` panicked on two nodes that others may join](round-with-one-peer.md)
 - [A running job recovered from another job's checkpoint](running-job-loads-another-jobs-checkpoint.md)
 - [In Rust, a fault on one thread of a pass left the others waiting](rust-loop-hangs-with-two-threads.md)
 - [In Rust, a pass that had met a fault could finish the loop](rust-pass-that-met-a-fault-succeeds.md)

@@ -291,6 +291,15 @@ fn a_polled_pipe_repeats_no_command_in_silence_and_hangs_no_reader() {
     }
 }
 
+/// Start-up times a round among many nodes if hops are long, and once counted the vacant places among those.
+#[test]
+fn two_distant_nodes_that_others_may_join_can_start() {
+    assert_prints(
+        "SHOAL_MACHINE=crowding=1 shoal run --layout 2x1 --latency 1ms --join-dir join $MODEL",
+        &["sum 80"],
+    );
+}
+
 #[test]
 fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
     assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);

@@ -71,7 +71,9 @@ impl Echoes {
         let residents =
             |node: usize| directory.residents(node.min(nodes - 1)).take_while(move |_| node < nodes);
         let cores = (residents(0).count() / crowding).max(directory.rails());
-        let round_peers = if directory.nodes().len() > FEW_NODES && crowding == 1 { ROUND_PEERS } else { 0 };
+        // The directory also has the places of nodes that may join later.
+        let has_many_nodes = residents(FEW_NODES).next().is_some();
+        let round_peers = if has_many_nodes && crowding == 1 { ROUND_PEERS } else { 0 };
         Self {
             round: (1..=round_peers).filter_map(|node| residents(node).next()).collect(),
             near: residents(0).nth(1),
