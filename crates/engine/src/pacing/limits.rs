@@ -20,6 +20,9 @@ pub const COPY_PART_BYTES: usize = 32 << 10;
 /// The headers of a frame and of its packet.
 pub const FRAMING_BYTES: usize = 128;
 
+/// Pacing counts on frames shrinking at most so many times. The next ones may not shrink at all, and would then stand in a queue.
+pub const MOST_SHRINKING: u64 = 2;
+
 /// The share of the link's rate that is booked, as a rule and by a rank with time to spare. The rest is for TCP's
 /// acknowledgements, and lets queues drain.
 pub const BOOKED_PER_MILLE: [u64; 2] = [975, 950];

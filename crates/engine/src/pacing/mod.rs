@@ -6,6 +6,7 @@
 //!
 //! None of this orders anything, and [`Engine::progress`](crate::Engine::progress) ignores it. So a wrong prediction costs only time.
 
+mod ledger;
 mod limits;
 mod waits;
 
@@ -14,9 +15,10 @@ use std::time::Duration;
 use shoal_plan::{Lane, Machine, Step};
 use shoal_wire::{Event, Fabric, Sources};
 
+use self::ledger::Ledger;
 use self::limits::{
-    BOOKED_PER_MILLE, COPY_PART_BYTES, CREDIT_ABSENCES, CREDIT_WRITES, FRAMING_BYTES, HELD_SHIFT_PERCENT,
-    LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS, PART_BYTES, PASS_BYTES, SHIFT_PERCENT, SHORT_HOP_NS,
+    BOOKED_PER_MILLE, COPY_PART_BYTES, CREDIT_ABSENCES, CREDIT_WRITES, HELD_SHIFT_PERCENT, LEAD_WRITES,
+    LONG_LEAD_WRITES, LONGEST_GAP_NS, PART_BYTES, PASS_BYTES, SHIFT_PERCENT, SHORT_HOP_NS,
     URGENT_FRAME_BYTES,
 };
 pub(crate) use self::waits::Stage;
@@ -32,8 +34,7 @@ pub(crate) struct Pacing {
     pub allowance: Allowance,
     /// How many half windows of credit are added to cover the time for which the program computes.
     pub widening: usize,
-    /// What has been sent to other nodes, less what has been booked on the link.
-    unbooked_bytes: isize,
+    ledger: Ledger,
     /// The size of the last large frame that was to be sent. The next read is taken to be as long.
     frame_bytes: usize,
     /// The time for which that frame occupies the link.
@@ -192,7 +193,8 @@ impl Pacing {
         let absences = if has_time_to_spare { CREDIT_ABSENCES } else { 1 };
         let delay_ns =
             absences * self.waits.longest_absence_ns() + self.margin_ns() + CREDIT_WRITES * write_ns;
-        self.widening = machine.widening(delay_ns as usize);
+        // A window is counted in frames, and compressed ones cover less time.
+        self.widening = machine.widening((delay_ns * 1000 / self.ledger.shrunk(1000)) as usize);
         Allowance {
             step_bytes,
             part_bytes: if has_short_hops { PART_BYTES } else { usize::MAX },
@@ -257,7 +259,7 @@ impl Pacing {
     /// Books what a pass has sent, lifts its limits, and returns what became of them.
     #[inline]
     pub fn end_pass(&mut self, fabric: &mut impl Fabric, machine: &Machine) -> Allowance {
-        if self.unbooked_bytes > 0 {
+        if self.ledger.has_debt() {
             self.book(fabric, machine, 0);
         }
         std::mem::take(&mut self.allowance)
@@ -277,7 +279,7 @@ impl Pacing {
     /// The large collective has ended.
     #[inline]
     pub fn forget_background(&mut self) {
-        (self.background, self.held_until_ns, self.unbooked_bytes) = (None, None, 0);
+        (self.background, self.held_until_ns, self.ledger) = (None, None, Ledger::default());
     }
 
     /// Whether the waits are too short for the bulk work, which must then hold some steps up.
@@ -290,7 +292,7 @@ impl Pacing {
     #[inline(always)]
     pub fn note_sent(&mut self, bytes: usize) {
         if self.background.is_some() {
-            self.unbooked_bytes += (bytes + FRAMING_BYTES) as isize;
+            self.ledger.note_sent(bytes);
         }
     }
 
@@ -298,7 +300,7 @@ impl Pacing {
     /// it is written, or all the node's ranks would fill the same gap.
     pub fn may_send(&mut self, fabric: &mut impl Fabric, machine: &Machine, bytes: usize) -> bool {
         self.frame_bytes = bytes;
-        self.frame_link_ns = machine.link_ns(bytes) as u64;
+        self.frame_link_ns = self.ledger.shrunk(machine.link_ns(bytes) as u64);
         let excess_ns = self.book(fabric, machine, 0).saturating_sub(self.allowance.lead_ns);
         if excess_ns > 0 {
             self.allowance.overbooked_ns = Some(excess_ns);
@@ -310,8 +312,7 @@ impl Pacing {
 
     /// Books what has been sent, and `coming_bytes` more. Returns how many nanoseconds ahead the link is then booked.
     fn book(&mut self, fabric: &mut impl Fabric, machine: &Machine, coming_bytes: usize) -> u64 {
-        let sent_bytes = std::mem::replace(&mut self.unbooked_bytes, -(coming_bytes as isize));
-        let time_ns = machine.link_ns(coming_bytes.saturating_add_signed(sent_bytes)) as u64;
+        let time_ns = machine.link_ns(self.ledger.settle(coming_bytes)) as u64;
         let booked_per_mille = BOOKED_PER_MILLE[usize::from(self.has_time_to_spare())];
         let [time, most] = [time_ns * 1000 / booked_per_mille, 2 * LONGEST_GAP_NS].map(Duration::from_nanos);
         fabric.book_link(time, most).as_nanos() as u64
