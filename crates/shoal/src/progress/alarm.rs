@@ -135,7 +135,7 @@ impl Alarm {
         self.free_leaves.checked_sub(1).inspect(|&left| self.free_leaves = left).is_some()
     }
 
-    /// The service thread has looked, or the timers have run, so the last hand-over is spent.
+    /// The service thread has looked, or the caller has done slow work, so the last hand-over is spent.
     pub fn go_stale(&mut self) {
         self.free_leaves = 0;
     }

@@ -108,6 +108,10 @@ impl State {
         self.undriven_since = None;
         let has_moved =
             if blocking.is_some() { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };
+        // Such a pass may be long. Left as it was, the alarm would ring as soon as the caller computes, and take its core.
+        if self.engine.has_large_collective() {
+            self.alarm.go_stale();
+        }
         if has_moved {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {

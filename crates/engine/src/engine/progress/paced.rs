@@ -20,6 +20,12 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Whether a large collective was running at the last pass.
+    #[inline]
+    pub fn has_large_collective(&self) -> bool {
+        self.worker.pacing.background.is_some()
+    }
+
     /// If the last [`poll_blocked`](Self::poll_blocked) held bulk work back: until when, by the fabric's clock, unless
     /// the wait ends first.
     #[inline]
