@@ -140,6 +140,7 @@
 - [trial-of-the-defaults](trial-of-the-defaults.md): the new paths together while nodes fail, and why most tests had compression off.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [bundles](bundles.md): in a neighbourhood call, a node's datagrams for another share a packet.
+- [express-path](express-path.md): one record for each peer and each receive, built and left out, and why a batch needs its alarm.
 - [halo-bars](halo-bars.md): halos from Fortran and Python, the budgets that tests hold, and the measured cause of each target that is missed.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.

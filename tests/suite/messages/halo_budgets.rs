@@ -52,10 +52,10 @@ fn copied_bytes(layout: &str, bytes: usize) -> usize {
     exchanges(layout, bytes, "").0.value("copied").parse().unwrap()
 }
 
-/// A release takes 9,100 inside a node. Between nodes it takes 21,700 with datagrams, and 31,500 if it is too slow for those.
+/// A release takes 8,300 inside a node. Between nodes it takes 18,500 with datagrams, and 31,500 if it is too slow for those.
 #[test]
 fn a_short_halo_keeps_to_its_instructions() {
-    for (layout, budget) in [(ONE_NODE, 10_500), (FIVE_NODES, 37_000)] {
+    for (layout, budget) in [(ONE_NODE, 9_600), (FIVE_NODES, 37_000)] {
         let counted = instructions(layout);
         assert!((1000..instruction_budget(budget)).contains(&counted), "{counted} instructions on {layout}");
     }
