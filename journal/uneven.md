@@ -149,3 +149,27 @@ a release takes 12.2, 10.2, 16.8 and 14.0 us against 13.8, 15.4, 14.9 and 17.8. 
 **Between nodes it was not.** Its bound is 0.66 of the best peer's speed, where the call has 0.52 and the target is 0.9. Of the 114 us that the call loses at 32 KiB, 50 are counts and stamps, 37 are the promise that all have
 entered, and 27 are the messages' checksums and kept copies. And no rank knows beforehand that all are sparse. So every dense call would pay for the sum, or the library would guess from earlier calls. On 4x4 with blocks of 1 KiB the sum lost,
 at 102 against 86, since heads merge the short blocks.
+
+## After floods were merged
+Release builds on a quiet machine of 32 cores, emulated on a kernel bridge. These are speeds over the best of three peers, by medians of three runs in turn. Only [the flood of 64 bytes](merged-sends.md) was worked on.
+
+| | Rows | Columns | Hot ranks | Few neighbours | Flood, 64 B | 16 KiB | Mean; the bar is 1.2 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 6x4, before | 1.21 | 1.07 | 0.58 | 0.50 | 0.39 | 0.92 | 0.72 |
+| After | 1.00 | 1.06 | 0.54 | 0.55 | 1.40 | 1.19 | 0.90 |
+| Cyclic, before | 0.87 | 0.88 | 0.66 | 0.50 | 0.38 | 1.18 | 0.70 |
+| After | 0.83 | 0.88 | 0.62 | 0.47 | 1.27 | 1.02 | 0.81 |
+
+The ranges of the other rows overlap: rows on 6x4 took 22.1, 18.9 and 17.8 ms before, and 22.8, 31.9 and 19.0 after.
+
+- **Hot ranks** are level with Intel MPI on 4x4, at 1,790 and 1,949 us for 1,822. There the hot rank and its neighbours wait for about half of the call. Why 6x4 loses is not known.
+- **Few neighbours.** Sending all entries with the poll would save two of three meetings, but only on small nodes, and the bound above is 0.66. It was not built.
+- Splicing large blocks, with a receipt for each, was dropped once [splicing had lost for messages](receipts.md).
+- **A short gatherv** takes 7,100 instructions where a gather takes 1,600, with no item over a tenth. A barrier of one rank takes 1,030, and a put and flush 430. None was changed.
+
+## The Intel MPI Benchmarks
+A run of `imb` had been [cut off](final-figures.md) with no result. Shoal neither hangs nor crawls in it: on 16 ranks and 16 cores its twelve jobs take 12 s together.
+One round at 73dd8bbe, with the libraries a half hour apart on a busy machine, had a geometric mean of 1.26 over 262 rows. The least were a nonblocking all-to-all of 32 KiB inside a node, at 0.27, and `Exchange_put` between nodes, at 0.25.
+
+That puts to two targets and then flushes each, which takes two round trips in turn. A batch that makes way for another target's could ask for its reply at once.
+But that receive would then watch a target that the program has not waited for, so a pause could fail the window sooner. It was not built.
