@@ -42,6 +42,8 @@ One interval would still miss a forcing that is read once a day with commits eac
 **The last three cannot be told.** Up to the fault, their protected arrays, messages and output are those of a right model with a scratch variable, or a timer. So any replay agrees, even one from step 0.
 Only the steps to come tell state from scratch, and the only processes that had the value are dead. They are [not promised](../tests/known/state_that_has_yet_to_act_goes_unseen).
 
+That holds for a moved array only while it is in no message. One that is sent, as a field's halo is, gives other bytes than before the fault, and the same in every fresh pass. So it [stays a known wrong answer](trial-of-blind-spots.md).
+
 ## Right models that stay refused
 
 - **Unset cells** that are copied into a protected array differ steadily after a restart, as forgotten state does. Only the steps to come show that nothing reads them.

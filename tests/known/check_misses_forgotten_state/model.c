@@ -21,9 +21,11 @@ static int model(void *context) {
     MPIX_Checkpoint_protect("level", level, 1, MPI_LONG);
     while (step < 20) {
         MPI_Barrier(MPI_COMM_WORLD);
+        if (makes("moves_and_sends"))
+            MPI_Allreduce(level, &(long){0}, 1, MPI_LONG, MPI_MAX, MPI_COMM_WORLD);
         inflow += makes("always") || (makes("once") && step == 2);
         /* Freed memory that has a new owner holds addresses and the like, which differ in each process. */
-        if (makes("moves"))
+        if (makes("moves") || makes("moves_and_sends"))
             second_place = *level, level = &second_place, first_place = getpid();
         *level += 100 + inflow;
         if (makes("late") && step % 5 == 4)
