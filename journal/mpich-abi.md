@@ -79,3 +79,6 @@ The first run of `tests/run prebuilt` passed 1,733 of mpi4py's tests and failed 
 - **`MPIX_C_FLOAT16` shared `MPI_REAL2`'s handle**, so `MPI_Type_get_contents` gave back the latter. The wheel was built with an MPICH that has no `MPI_REAL2`, and could not read any datatype that had a float of 16 bits.
   Preferring the other name would only have moved the fault. It now has a handle of its own, in a number that the standard ABI leaves unused.
 - **The two excuses for the wheel had never applied.** They asked for the vendor, which mpi4py reads from the library's version. They now go by the name of the module that was loaded.
+
+The second run passed those tests, and then a resilient script could not import mpi4py. Its keeper preloads `libmpi_abi.so.1` into the interpreter, so mpi4py saw the standard ABI, for which its wheel has no module.
+`shoal mpich` had hidden that, by preloading the adapter first. The keeper now does so too, if the adapter is loaded.

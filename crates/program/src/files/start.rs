@@ -82,14 +82,18 @@ pub fn announce(start: Start, since: SystemTime, variables: &mut BTreeMap<OsStri
 }
 
 /// What adds this library to the end of `LD_PRELOAD`. `None` if Shoal is linked into the executable, or its path cannot be listed.
+/// MPICH's ABI comes before it if that is loaded, or the program would find functions of the same names for the other ABI.
 fn preload_entry() -> Option<OsString> {
-    let mut own = None;
+    let (mut adapter, mut own) = (None, None);
     elf::for_each(Listing::Locked, None, &mut |object| {
+        let file = || object.file().filter(|path| !path.to_string_lossy().contains([':', ' ']));
         if is_shoal(object) {
-            own = object.file().filter(|path| !path.to_string_lossy().contains([':', ' ']));
+            own = file();
+        } else if object.is_named("libmpi.so.12") && object.needs("libmpi_abi") {
+            adapter = file();
         }
     });
-    Some(OsString::from_iter([OsStr::new(":"), own?.as_os_str()]))
+    Some(adapter.iter().chain([&own?]).flat_map(|path| [OsStr::new(":"), path.as_os_str()]).collect())
 }
 
 /// Says whether the program's commands are to load this library. Later ones must not, since they may use another MPI.
