@@ -83,15 +83,40 @@ impl Agent {
     /// How far back one must go to find heartbeats of half of these electors.
     fn age_of_half(&self, electors: &RangeSet) -> Duration {
         let State { detector, clock, .. } = &self.state;
-        let age = |(node, votes)| (detector.true_age(&self.job, node, *clock), votes);
-        let mut ages: Vec<_> = self.job.shares(electors).map(age).collect();
-        // Every run of the agent comes here, and plain numbers sort several times as fast.
-        ages.sort_unstable_by_key(|(age, _)| age.as_nanos());
-        let (needed, mut heard) = (electors.len().div_ceil(2), 0);
-        let enough = ages.into_iter().find(|&(_, votes)| {
-            heard += votes;
-            heard >= needed
-        });
-        enough.map_or(Duration::MAX, |(age, _)| age)
+        let age = |(node, votes)| (detector.true_age(&self.job, node, *clock).as_nanos() as u64, votes);
+        let mut ages = Vec::with_capacity(self.job.nodes());
+        ages.extend(self.job.shares(electors).map(age));
+        least_with(&mut ages, electors.len().div_ceil(2)).map_or(Duration::MAX, Duration::from_nanos)
+    }
+}
+
+/// The least age up to which there are so many votes. Every run of the agent comes here, so it does not sort.
+fn least_with(ages: &mut [(u64, usize)], needed: usize) -> Option<u64> {
+    if ages.is_empty() {
+        return None;
+    }
+    let (younger, &mut (age, votes), older) =
+        ages.select_nth_unstable_by_key((ages.len() - 1) / 2, |it| it.0);
+    match needed.checked_sub(younger.iter().map(|it| it.1).sum()) {
+        None | Some(0) => least_with(younger, needed),
+        Some(lacking) if lacking <= votes => Some(age),
+        Some(lacking) => least_with(older, lacking - votes),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selecting_finds_the_same_age_as_sorting() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for count in (0..40).cycle().take(4000) {
+            let mut ages = Vec::from_iter((0..count).map(|_| (rng.u64(..12), rng.usize(1..5))));
+            let mut each_vote = Vec::from_iter(ages.iter().flat_map(|&(age, votes)| vec![age; votes]));
+            each_vote.sort_unstable();
+            let needed = rng.usize(1..each_vote.len() + 3);
+            assert_eq!(least_with(&mut ages, needed), each_vote.get(needed - 1).copied());
+        }
     }
 }

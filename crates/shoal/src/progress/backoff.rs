@@ -92,7 +92,7 @@ impl Backoff {
         (self.waited, self.has_invited) = (Duration::ZERO, false);
     }
 
-    /// A short sleep has run to its end and brought nothing.
+    /// It is time to sleep, as when a short sleep has run to its end and brought nothing.
     pub fn exhaust(&mut self) {
         self.is_exhausted = true;
     }
@@ -125,6 +125,12 @@ impl Backoff {
     #[inline]
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
+    }
+
+    /// Whether start-up has found too few cores for each process to have one.
+    #[inline]
+    pub fn shares_core(&self) -> bool {
+        !self.may_own_core
     }
 
     /// Whether yields have lately given the core away.

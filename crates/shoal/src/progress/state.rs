@@ -117,6 +117,9 @@ impl State {
         } else if blocking.is_some() && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded()
         {
             hint::spin_loop();
+        } else if blocking.is_some() && self.backoff.shares_core() && self.engine.awaits_only_agents() {
+            // They need the core, and a new view ends a sleep.
+            self.backoff.exhaust();
         } else if blocking.is_some() && self.may_nap() {
             self.nap();
         } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {

@@ -96,6 +96,16 @@ impl<F: Fabric> Engine<F> {
         self.start_agreement(comm, Purpose::Rebuild, 0)
     }
 
+    /// Whether the caller is blocked in an agreement, and has nothing else under way. All the work is then the agents'.
+    pub fn awaits_only_agents(&self) -> bool {
+        let requests = &self.worker.requests;
+        let is_agreement = |request| {
+            let comm = requests.pending_in(request).and_then(|id| self.comms.get(&id));
+            comm.and_then(|comm| comm.agreements.calls.front()).is_some_and(|call| call.request == request)
+        };
+        requests.pending == 1 && requests.insisted.is_some_and(is_agreement) && !self.expects_network()
+    }
+
     fn start_agreement(&mut self, id: CommId, purpose: Purpose, flags: u32) -> Request {
         self.worker.read_clock();
         let request =
