@@ -91,6 +91,7 @@
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
+- [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
@@ -124,6 +125,7 @@
 - [other-compilers](other-compilers.md): the modules as standard Fortran, and C descriptors learnt from samples.
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
+- [valgrind](valgrind.md): why a MAC looked unset, and what else memcheck found in real programs.
 - [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
@@ -144,6 +146,8 @@
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
 - [with-the-rts](with-the-rts.md): long messages between nodes, in one write and with no copy.
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
+- [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
+- [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.

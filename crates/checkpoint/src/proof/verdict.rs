@@ -33,6 +33,7 @@ fn missing_passes(lessons: &Lessons, is_race: bool) -> u32 {
 pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
     let runs_on = u32::from(is_race && check.depth() < CHANGES_IN_A_RACE);
     !lessons.is_erratic
+        && !check.is_inherited
         && missing_passes(lessons, is_race) > runs_on
         && !check.finding(&lessons.varying, is_race).suspects.is_empty()
 }
@@ -110,15 +111,62 @@ pub fn refuse_abandoned(
     }
 }
 
-/// For a check that has found nothing. A spare has no record, and its rank may be the only one to forget something.
-/// So one check in a job's life must be without such a rank. All ranks call it.
-pub fn has_tried_all_ranks(comm: &Communicator, check: &Check, lessons: &mut Lessons) -> Result<bool> {
+/// Whether this rank's record ends before one of its `arrays` has changed. One that is the same on all ranks, at this commit and
+/// at the checkpoint, has been compared on another. All ranks call it.
+fn has_lagged(
+    comm: &Communicator,
+    check: &Check,
+    arrays: &BTreeMap<String, Digest>,
+    lessons: &Lessons,
+) -> Result<bool> {
+    let tried = &(&lessons.exercised | &lessons.varying) | &check.touched();
+    let mut untried = &check.changed(arrays) - &tried;
+    for_each_key(comm, &untried.clone(), |wanted| {
+        let values =
+            arrays.iter().find(|it| key(it.0) == wanted).map(|(name, now)| (check.committed.get(name), now));
+        let own = checksum(&postcard::to_allocvec(&values).expect("it is plain data"));
+        let mut extremes = [own, !own];
+        comm.allreduce(InPlace, &mut extremes, Operation::Max)?;
+        untried.retain(|name| key(name) != wanted || extremes[0] != !extremes[1]);
+        Ok(())
+    })?;
+    Ok(!untried.is_empty() && check.record.preface.rehearsal.is_none())
+}
+
+/// For a check that has found nothing, by a commit of `arrays`. A spare has no record, and a rank that lagged has too short a
+/// one. Either may be the only one to forget something. So one check in a job's life must be without such a rank, or be a
+/// rehearsal. All ranks call it.
+pub fn has_tried_all_ranks(
+    comm: &Communicator,
+    check: &Check,
+    arrays: &BTreeMap<String, Digest>,
+    lessons: &mut Lessons,
+) -> Result<bool> {
     // A commit at the top of the loop gives even an empty record a label, but leaves its origin alone.
     let has_lost_record = link::has_spare_keeper() && check.record.preface.origin.number == 0;
-    let mut any = [lessons.has_tried_all_ranks, has_lost_record].map(u8::from);
+    let has_lagged = has_lagged(comm, check, arrays, lessons)?;
+    let mut any = [lessons.has_tried_all_ranks, has_lost_record || has_lagged].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     lessons.has_tried_all_ranks = any != [0, 1];
     Ok(lessons.has_tried_all_ranks)
+}
+
+/// Ends a check against an earlier job's record. If that differs, it returns a warning, and the depth that a rehearsal needs to
+/// tell whether the model is at fault. All ranks call it.
+pub fn of_inherited(comm: &Communicator, check: &Check, is_race: bool) -> Result<Option<(String, u64)>> {
+    let suspects = check.finding(&BTreeSet::new(), is_race).suspects;
+    let own = (!suspects.is_empty()).then(|| {
+        format!(
+            "warning: rank {} has other values in {} {} than the job had that saved this checkpoint. Timers and changed \
+             inputs do that, but so does state that is not protected, so a rehearsal follows the next commit",
+            comm.rank(),
+            listed(&suspects),
+            check.whereabouts()
+        )
+    });
+    let depth = if own.is_some() { check.depth_of_differences() } else { 0 };
+    let depth = comm.allreduce_one(depth, Operation::Max)?;
+    Ok(first_of(comm, own)?.map(|warning| (warning, depth)))
 }
 
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.
