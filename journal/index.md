@@ -126,6 +126,7 @@
 - [mpich-abi](mpich-abi.md): an adapter from the one table, what it costs, and what it cannot translate.
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
 - [valgrind](valgrind.md): why a MAC looked unset, and what else memcheck found in real programs.
+- [recipes](recipes.md): the conda package built and installed, and the Spack recipe as far as its build.
 - [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
@@ -141,6 +142,7 @@
 - [trial-of-the-defaults](trial-of-the-defaults.md): the new paths together while nodes fail, and why most tests had compression off.
 - [swap-buffers](swap-buffers.md): buffers that change owners, a shorter path for short messages, and what bounds halos and uneven traffic.
 - [bundles](bundles.md): in a neighbourhood call, a node's datagrams for another share a packet.
+- [express-path](express-path.md): one record for each peer and each receive, built and left out, and why a batch needs its alarm.
 - [halo-bars](halo-bars.md): halos from Fortran and Python, the budgets that tests hold, and the measured cause of each target that is missed.
 - [batches](batches.md): the short frames for one peer leave together.
 - [credit-by-need](credit-by-need.md): allowances for all the neighbours of a halo, and loans for messages that are wanted out of order.
