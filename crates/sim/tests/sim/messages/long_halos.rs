@@ -147,7 +147,7 @@ fn sends_that_await_a_receipt_end_whenever_a_cancel_a_revoke_or_a_fault_comes() 
             started.set(started.get() + 1);
             caller.wait(|engine| (is_due.get() || engine.is_complete(sends[2].request)).then_some(())).await;
             caller.with(|engine| match upset {
-                Upset::Cancel => sends.iter().for_each(|send| engine.cancel(send.request)),
+                Upset::Cancel => sends.iter().for_each(|send| engine.retract(send.request)),
                 Upset::Revoke if other == 0 => engine.revoke(world),
                 _ => {}
             });
