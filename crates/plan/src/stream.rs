@@ -23,15 +23,16 @@ const LEAST_LEADERS: usize = 12;
 /// At most one rank in this many is [spared](Stream::sparing_leaders_of_small_calls).
 const SPARED_ONE_IN: usize = 8;
 
-/// How many leaders take turns with each peer of a band. A node needs so many connections to each other node.
-const BAND_SPREAD: usize = 2;
+/// How many leaders may take turns with each peer of a band. A node needs so many connections to each other node.
+const BAND_SPREADS: [usize; 2] = [2, 3];
 
 /// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
 /// busy while a sender is held up for a few milliseconds.
 pub(crate) const WIDEST_WINDOWS: usize = 8;
 
-/// The windows among which a rank [chooses](Step::Pace), widest first: by how many halves each exceeds the narrowest.
-pub(crate) const WIDENINGS: [usize; 6] = [8, 5, 3, 2, 1, 0];
+/// The windows among which a rank [chooses](Step::Pace): by how many halves each exceeds the narrowest. That one
+/// opens last, so a sleeper that waits for it first is woken once.
+pub(crate) const WIDENINGS: [usize; 6] = [0, 1, 2, 3, 5, 8];
 
 /// A window that has grown by `widening` halves.
 pub(crate) fn widened(window: usize, widening: usize) -> usize {
@@ -87,6 +88,8 @@ pub(crate) struct Stream {
     /// Whether each pair of nodes [goes round](Self::rotating) all their ranks instead.
     rotates: bool,
     spares_first_ranks: bool,
+    /// In bands: the most leaders, which are a node's last ranks.
+    band_leaders: usize,
     /// Whether [every rank](Self::carried_by_all) has a slab for every other node.
     is_carried_by_all: bool,
     posts_ahead: bool,
@@ -137,6 +140,7 @@ impl Stream {
             widest_slabs: windows * window_slabs,
             spread: leaders(builder.layout.most_locals(), sources).div_ceil(sources),
             spares_first_ranks: false,
+            band_leaders: usize::MAX,
             is_carried_by_all: false,
             posts_ahead: false,
             credit_rounds: None,
@@ -150,10 +154,18 @@ impl Stream {
 
     /// Has a stream between all pairs of nodes go in [bands](crate::bands), in which each of the leaders has one peer.
     /// [`outgoing`](Self::outgoing) and [`incoming`](Self::incoming) then count the rounds of all bands.
-    pub fn in_bands(self) -> Self {
+    ///
+    /// A small call of two hops has about as many leaders as the root of the number of nodes. All of those are spared, provided that
+    /// so many `carriers` are left.
+    pub fn in_bands(self, carriers: usize) -> Self {
         let locals = self.layout.most_locals();
-        let bands = self.bands.narrowed((locals - spared(locals)).div_ceil(BAND_SPREAD));
-        Self { bands, spread: BAND_SPREAD, ..self.sparing_leaders_of_small_calls() }
+        let free = locals - self.peers().isqrt().min(locals.saturating_sub(carriers)).max(spared(locals));
+        // A band's width is even, and a leader with two peers would hold all the others back.
+        let width = |spread: usize| (free / spread / 2 * 2).max(2);
+        let spread = BAND_SPREADS.into_iter().min_by_key(|&spread| free.abs_diff(spread * width(spread)));
+        let spread = spread.expect("there are some");
+        let (bands, band_leaders) = (self.bands.narrowed(width(spread)), spread * width(spread));
+        Self { bands, spread, band_leaders, ..self.sparing_leaders_of_small_calls() }
     }
 
     /// Keeps the first ranks of a large node off the sockets. They lead small calls, each hop of which would otherwise
@@ -423,6 +435,7 @@ impl Stream {
             return self.turn(slab) % locals;
         }
         let spared = if self.spares_first_ranks { spared(locals) } else { 0 };
+        let spared = spared.max(locals.saturating_sub(self.band_leaders));
         let turn = if self.rotates { slab.round } else { slab.round % self.spread };
         let position = self.bands.position(slab.slab_index);
         let is_mirrored = self.credit_rounds.is_some() && node == slab.to;

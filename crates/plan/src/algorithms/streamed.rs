@@ -370,7 +370,8 @@ impl Remote {
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
         let [outbox_depth, depth] =
             shape.most_slots.map(|slots| (RING_WINDOWS * window_slabs).min(slots).min(stream.slab_count()));
-        let stream = if shape.is_banded { stream.in_bands() } else { stream }.credited_by_data(depth);
+        let stream =
+            if shape.is_banded { stream.in_bands(shape.carriers) } else { stream }.credited_by_data(depth);
         let stream = match shape.is_packed {
             true if shape.is_banded => stream.holding_slots(outbox_depth),
             true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(outbox_depth),
@@ -441,15 +442,13 @@ impl Remote {
 
     fn unpack(&self, batch: usize, steps: &mut Vec<Step>) {
         let (builder, end) = (&self.builder, ((batch + 1) * self.batch_slabs).min(self.stream.slab_count()));
-        let mut waits = 0;
         for slab in (batch * self.batch_slabs..end).map(|slab_index| self.stream.incoming_at(slab_index)) {
             let Contents { senders, part } = self.contents(slab);
             let overlap = self.overlap(&part, self.shape.block_for(builder.local));
             // The first rank sees every slab land, so that its counter orders successive uses of a receive slot.
             if overlap.is_some() || builder.local == 0 {
-                // The waits come first, so that the copies share a fence.
-                steps.insert(waits, self.stream.await_received(slab));
-                waits += 1;
+                // The waits come first, so that the copies share a fence. The last slab's leads, so that a sleeper wakes once.
+                steps.insert(0, self.stream.await_received(slab));
             }
             let Some((in_part, in_block, bytes)) = overlap else { continue };
             let rows = (self.inbox.slot(slab.slab_index) + in_part).every(part.len());
