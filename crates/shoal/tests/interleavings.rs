@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use loom::cell::UnsafeCell;
 use loom::sync::atomic::{AtomicU64, fence};
 use loom::thread;
-use shoal_wire::Header;
+use shoal_wire::{Counter, Header, Thresholds};
 
 use self::node_memory::NodeMemory;
 use self::ring::{Place, Reader, Writer};
@@ -98,24 +98,27 @@ mod node_memory {
     pub type Local = usize;
 
     pub enum Field {
-        Asleep,
         Watchers,
+        Asleep,
     }
+
+    /// The watchers' word, and then those of `Asleep`.
+    const WORDS: usize = 11;
 
     #[derive(Clone)]
     pub struct NodeMemory(Region);
 
     impl NodeMemory {
         pub fn new(locals: usize) -> Self {
-            Self(Region::of((0..2 * locals).map(|_| 0)))
+            Self(Region::of((0..WORDS * locals).map(|_| 0)))
         }
 
         pub fn locals(&self) -> usize {
-            self.0.words.len() / 2
+            self.0.words.len() / WORDS
         }
 
-        pub fn word(&self, owner: Local, field: Field, _index: usize) -> &AtomicU64 {
-            &self.0.words[2 * owner + field as usize]
+        pub fn word(&self, owner: Local, field: Field, index: usize) -> &AtomicU64 {
+            &self.0.words[WORDS * owner + field as usize + index]
         }
     }
 }
@@ -208,11 +211,41 @@ fn a_watcher_sees_the_second_of_two_signals_or_is_rung() {
         let signal = move |value| {
             raised.store(value, Release);
             rings(|ring| {
-                wake::watchers(&shared, 1, |index, bits| wake::sleepers(&shared, index, bits).for_each(ring))
+                wake::watchers(
+                    &shared,
+                    1,
+                    |_| false,
+                    |index, bits| wake::sleepers(&shared, index, bits).for_each(ring),
+                )
             })
         };
         let signaller = thread::spawn(move || signal(1) | signal(2));
         wake::announce_sleep(&node_memory, 0, [1].into_iter());
+        assert!((counter.load(Acquire) == 2) | signaller.join().unwrap());
+    });
+}
+
+#[test]
+fn a_watcher_that_lowers_its_threshold_sees_the_signal_or_is_rung() {
+    loom::model(|| {
+        let (node_memory, counter) = (NodeMemory::new(2), Arc::new(AtomicU64::new(0)));
+        let (shared, raised) = (node_memory.clone(), counter.clone());
+        let lie_down = |mark| {
+            wake::set_thresholds(&node_memory, 0, &Thresholds { signature: [0; 2], marks: [mark; _] });
+            wake::announce_sleep(&node_memory, 0, [1].into_iter());
+        };
+        lie_down(5);
+        let signaller = thread::spawn(move || {
+            raised.store(2, Release);
+            let spares =
+                |watcher| wake::sleeps_through(&shared, watcher, 0, Counter { value: 2, signature: [0; 2] });
+            rings(|ring| {
+                wake::watchers(&shared, 1, spares, |index, bits| {
+                    wake::sleepers(&shared, index, bits).for_each(ring)
+                })
+            })
+        });
+        lie_down(2);
         assert!((counter.load(Acquire) == 2) | signaller.join().unwrap());
     });
 }

@@ -320,6 +320,7 @@ impl<'a> Simulation<'a> {
             if is_away { None } else { actor.caller.with(|engine| engine.fabric().begin_sleep()) };
         let next_tick = actor.next_tick(now).min(loss_timer.map_or(Duration::MAX, |time| now + time));
         let mut awaited = Vec::new();
+        let thresholds = actor.caller.with(|engine| engine.thresholds());
         let (is_busy, has_backlog, has_work_due) = actor.caller.with(|engine| {
             engine.awaited(|process| awaited.push(process));
             (engine.is_busy(), engine.fabric().has_backlog(), engine.fabric().has_work_due())
@@ -331,7 +332,7 @@ impl<'a> Simulation<'a> {
         let mut world = self.world.borrow_mut();
         let host = &mut world.hosts[process];
         host.clock += PASS_COST;
-        host.awaited = awaited;
+        (host.awaited, host.thresholds) = (awaited, thresholds);
         host.reaction = if is_away { is_busy.then_some(SERVICE_REACTION) } else { Some(Duration::ZERO) };
         let has_mail = has_work_due || !host.inbox.is_empty() && actor.finished_at.is_none();
         match next {

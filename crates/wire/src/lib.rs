@@ -19,7 +19,7 @@ pub use crc::{ChecksumJoiner, checksum, extend_checksum, join_checksums};
 pub use creation::{FailedCreate, Origin, Place, RollCall, Title};
 pub use fabric::{
     At, BrokenLink, Compressed, Control, Counter, Event, ExposedBuffer, Fabric, LinkHealth, Mapped, Memory,
-    SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
+    SharedMemory, Sources, Staging, StagingClaim, Thresholds, Transfer, Transport,
 };
 pub use failure::{Cause, Failure};
 pub use frame::{CollFrame, FaultFrame, Frame, FromReceiver, FromSender, HEADER_BYTES, Header, RmaFrame};

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use shoal_plan::limits::{MARK_BITS, STAMP_BYTES, ZERO_COPY_BYTES, counter_offset, exposed_buffer_offset};
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, Step, Strand};
-use shoal_wire::{At, Buffer, Cause, CollFrame, Counter, Fabric, Failure, Frame, Header, Signature, Staging};
+use shoal_wire::{
+    At, Buffer, Cause, CollFrame, Counter, Fabric, Failure, Frame, Header, Signature, Staging, Thresholds,
+};
 
 use super::OperatorOf;
 use super::receives::{Envelope, Receive, Receives};
@@ -287,6 +289,7 @@ impl<M: Clone> RunningPlan<M> {
             };
             StrandState {
                 strand,
+                number,
                 rounds,
                 locals,
                 is_output_uncached,
@@ -445,6 +448,19 @@ impl<M: Clone> RunningPlan<M> {
         })
     }
 
+    /// Lowers `thresholds` until they admit every signal that this call, which has `signature`, waits for.
+    pub fn lower(&self, thresholds: &mut Thresholds, signature: Signature) {
+        for step in self.strand_states.iter().filter_map(StrandState::step) {
+            if let Step::Await { strand, mark, .. } | Step::Pace { strand, mark, .. } = *step {
+                // A neighbour that makes the other call here by mistake shows that with any mark.
+                let mark = if signature.0 == thresholds.signature { mark as u32 } else { 0 };
+                thresholds.marks[strand] = thresholds.marks[strand].min(mark);
+            } else if let Step::Fetch { .. } = step {
+                thresholds.marks.fill(0);
+            }
+        }
+    }
+
     pub fn awaited(&self, peer_table: &PeerTable, with_receivers: bool, each: &mut impl FnMut(Rank)) {
         let (layout, node) = (peer_table.layout(), peer_table.layout().node_of(peer_table.rank));
         for strand_state in &self.strand_states {
@@ -467,6 +483,8 @@ impl<M: Clone> RunningPlan<M> {
 pub(super) struct StrandState<M> {
     /// `None` if the strand has given all its steps to `steps`, so that they are not held twice.
     pub strand: Option<Strand>,
+    /// Its position in the plan.
+    number: usize,
     rounds: usize,
     locals: usize,
     is_output_uncached: bool,
@@ -710,7 +728,10 @@ impl<M: Clone> StrandState<M> {
                     value: spaces.counter_value(mark, context.peer_table)?,
                     signature: spaces.signature.0,
                 };
-                worker.fabric.signal(spaces.at(self.counter), counter);
+                match is_bulk {
+                    true => worker.fabric.signal_strand(spaces.at(self.counter), counter, self.number),
+                    false => worker.fabric.signal(spaces.at(self.counter), counter),
+                }
                 0
             }
             Step::Await { ref locals, strand, mark } => {

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Rank, Space};
-use shoal_wire::{At, Cause, CommId, Fabric, Failure, Memory, Signature};
+use shoal_wire::{At, Cause, CommId, Fabric, Failure, Memory, Signature, Thresholds};
 
 use self::executor::{Context, RunningPlan, Spaces, Unexpected};
 use self::implied_acks::ImpliedAcks;
@@ -589,6 +589,24 @@ impl<F: Fabric> Collectives<F> {
     /// Like [`awaited`](Self::awaited), without the members that the calls only wait to send to.
     pub fn sources(&self, peer_table: &PeerTable, each: impl FnMut(Rank)) {
         self.name_peers(peer_table, false, each);
+    }
+
+    /// The signature of the large call that is running.
+    pub fn bulk_signature(&self) -> Option<Signature> {
+        self.lane_queues[Lane::Bulk as usize].queue.front().map(|call| call.signature)
+    }
+
+    /// Lowers `thresholds` until they admit whatever the [awaited](Self::awaited) members may signal to let a call go on.
+    pub fn lower(&self, thresholds: &mut Thresholds) {
+        for lane_queue in &self.lane_queues {
+            let Some(call) = lane_queue.queue.front() else { continue };
+            match lane_queue.running_plan() {
+                Some(running_plan) if self.segment.is_some() && !lane_queue.awaits_end_of_lease() => {
+                    running_plan.lower(thresholds, call.signature)
+                }
+                _ => thresholds.marks.fill(0),
+            }
+        }
     }
 
     fn name_peers(&self, peer_table: &PeerTable, with_receivers: bool, mut each: impl FnMut(Rank)) {

@@ -129,6 +129,7 @@ impl SharedMemory for Post {
         lease_staging,
         end_lease,
         is_leased,
+        signal_strand,
         book_link,
         count_leading,
         is_waiting

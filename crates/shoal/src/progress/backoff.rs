@@ -98,9 +98,9 @@ impl Backoff {
     }
 
     /// One of a series of shorter sleeps has ended.
-    pub fn tire(&mut self) {
-        self.is_exhausted |=
-            self.first_yield.is_some_and(|start| start.elapsed() >= self.turn.after(YIELD_TIME));
+    pub fn tire(&mut self, has_large_call: bool) {
+        self.is_exhausted |= self.first_yield.get_or_insert_with(Instant::now).elapsed()
+            >= self.turn.restless_time(has_large_call);
     }
 
     /// A nap has ended. After many in a row it is time to sleep.
@@ -109,10 +109,10 @@ impl Backoff {
             >= self.turn.after(LONGEST_YIELD_TIME);
     }
 
-    /// Whether it is time for a short sleep, even with no poller.
+    /// Whether it is time for a short sleep, even with no poller. Among dozens of ranks to a core it always is.
     #[inline]
     pub fn is_drowsy(&self) -> bool {
-        self.is_drowsy
+        self.is_drowsy || self.turn.is_long()
     }
 
     /// Whether it has been yielding for `time`, or is drowsy.
@@ -259,6 +259,16 @@ mod tests {
         assert_eq!(sleeps_after_ms(Surroundings { crowding: 2, ..NEAR }, undisturbed), 10);
         assert_eq!(sleeps_after_ms(Surroundings { quota_cores: Some(2), ..NEAR }, undisturbed), 10);
         assert_eq!(sleeps_after_ms(Surroundings { cores: 2, ..ROOMY }, undisturbed), 0);
+    }
+
+    #[test]
+    fn among_dozens_to_a_core_a_waiter_sleeps_without_polling_and_by_itself_beside_a_large_call() {
+        let mut backoff = Backoff::default();
+        backoff.set_surroundings(Surroundings { crowding: 64, ..ROOMY });
+        backoff.renew();
+        assert!(backoff.is_drowsy());
+        let [beside, alone] = [true, false].map(|has_large_call| backoff.turn.restless_time(has_large_call));
+        assert!(beside >= 10 * alone);
     }
 
     /// Otherwise it is preempted inside the lock, and its service thread cannot drive the engine.

@@ -11,7 +11,7 @@ use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_wire::{
     At, BrokenLink, Compressed, Control, Counter, Event, ExposedBuffer, Header, LinkHealth, Mapped, Memory,
-    Process, SharedMemory, Sources, Staging, StagingClaim, Transfer, Transport,
+    Process, SharedMemory, Sources, Staging, StagingClaim, Thresholds, Transfer, Transport,
 };
 
 use super::flood::{Flood, Source};
@@ -158,8 +158,9 @@ impl RealFabric {
     }
 
     /// Asks for the doorbell to be rung. The caller must then look for work once more before it sleeps.
-    pub fn announce_sleep(&mut self, awaited: &[Process]) {
+    pub fn announce_sleep(&mut self, awaited: &[Process], thresholds: &Thresholds) {
         self.network.close_desk();
+        self.node.set_thresholds(thresholds);
         self.node.announce_sleep(awaited);
     }
 
@@ -264,6 +265,11 @@ impl RealFabric {
     /// The futex on which this process takes its short sleeps.
     pub fn futex(&self) -> Futex {
         self.node.futex()
+    }
+
+    /// What another thread calls to end a short sleep.
+    pub fn waker(&self) -> impl Fn() + Send + Sync + use<> {
+        self.node.waker()
     }
 
     /// Whether this process polls for its poll group, and so must not sleep. If `relieve`, it replaces the
@@ -486,6 +492,10 @@ impl SharedMemory for RealFabric {
     #[inline]
     fn signal(&mut self, at: At<Region>, counter: Counter) {
         self.node.signal(at, counter);
+    }
+
+    fn signal_strand(&mut self, at: At<Region>, counter: Counter, strand: usize) {
+        self.node.signal_strand(at, counter, strand);
     }
 
     #[inline]

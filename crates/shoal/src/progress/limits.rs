@@ -86,6 +86,9 @@ pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
 pub const SHORTEST_TURN_RANKS: usize = 16;
 pub const LONGEST_TURN_RANKS: usize = 64;
 
+/// For so many turns a rank that waits beside a large call sleeps by itself. See journal/needless-wake-ups.md.
+pub const LARGE_CALL_TURNS: u32 = 16;
+
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
 

@@ -131,9 +131,9 @@ impl Runtime {
         )?;
         let collector =
             Collector { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
-        let (handler, futex) = (messages::handler(fabric.slots(), residents, collector), fabric.futex());
+        let (handler, waker) = (messages::handler(fabric.slots(), residents, collector), fabric.waker());
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
-        let lock = Arc::new(Lock::new(state, move || futex.nudge()));
+        let lock = Arc::new(Lock::new(state, waker));
         // Ending a bias takes a lock of the whole kernel, for which a crowd should not queue.
         if crowding == 1 {
             lock.favour_this_thread();

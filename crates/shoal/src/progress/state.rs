@@ -9,14 +9,14 @@ use rustix::time::Timespec;
 use shoal_engine::AsyncEvent;
 use shoal_os::BiasedGuard;
 use shoal_program::exit;
-use shoal_wire::{Process, Sources};
+use shoal_wire::{Process, Sources, Thresholds};
 
 use super::alarm::Alarm;
 use super::backoff::Backoff;
 use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, EARLY_TICK_TIME, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
+    CLOCK_PASSES, EARLY_TICK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
     WINDOW_TAKEOVER_TIME,
 };
 use super::lock::Lock;
@@ -165,7 +165,7 @@ impl State {
     fn short_sleep(&mut self, lock: &Lock<Self>) {
         self.engine.fabric().stand_down();
         if self.engine.expects_network() {
-            self.sleep_on_sockets();
+            self.sleep_on_sockets(lock);
         } else {
             self.sleep_on_futex(lock);
         }
@@ -192,11 +192,11 @@ impl State {
         self.futex.get_up();
     }
 
-    /// Until a neighbour or another node has something for this process. Other threads cannot end it, so it is short.
-    fn sleep_on_sockets(&mut self) {
-        if self.settle(Sources::Network) {
-            self.engine.fabric().await_work(self.alarm.turn.look_interval());
-            self.backoff.tire();
+    /// Until a neighbour or another node has something for this process, or another thread wants the lock.
+    fn sleep_on_sockets(&mut self, lock: &Lock<Self>) {
+        if self.settle(Sources::Network) && !lock.is_wanted() && !lock.is_summoned() {
+            self.engine.fabric().await_work(self.alarm.turn.after(LOOK_INTERVAL));
+            self.backoff.tire(self.engine.has_large_call());
             self.round_if_due();
         }
     }
@@ -377,12 +377,14 @@ impl State {
 
 /// Asks to be woken by those that the engine waits for. True if that was asked before the last pass already, so
 /// that it is safe to sleep. A pass can change who they are and yet report that nothing moved.
-pub fn announce_sleep(engine: &mut RealEngine, announced: &mut Option<Vec<Process>>) -> bool {
+pub fn announce_sleep(engine: &mut RealEngine, announced: &mut Option<(Vec<Process>, Thresholds)>) -> bool {
     let mut awaited = Vec::new();
     engine.awaited(|process| awaited.push(process));
-    let is_settled = announced.as_ref() == Some(&awaited);
+    let wishes = (awaited, engine.thresholds());
+    let is_settled = announced.as_ref() == Some(&wishes);
     if !is_settled {
-        engine.fabric().announce_sleep(announced.insert(awaited));
+        let (awaited, thresholds) = announced.insert(wishes);
+        engine.fabric().announce_sleep(awaited, thresholds);
     }
     is_settled
 }

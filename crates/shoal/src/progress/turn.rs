@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::limits::{
-    FIRST_SHORT_SLEEP, LAST_LOOK_TIME, LONG_HOP, LONGEST_TURN_RANKS, LOOK_INTERVAL, RANK_TURN_TIME,
-    SHORTEST_TURN_RANKS,
+    FIRST_SHORT_SLEEP, LARGE_CALL_TURNS, LAST_LOOK_TIME, LONG_HOP, LONGEST_TURN_RANKS, RANK_TURN_TIME,
+    SHORTEST_TURN_RANKS, YIELD_TIME,
 };
 
 /// The time in which all ranks of a core run once. It is zero where they are too few to matter.
@@ -35,11 +35,19 @@ impl Turn {
         LAST_LOOK_TIME + 4 * self.0
     }
 
-    /// Nothing may end these two sleeps early, so they stay well within a turn.
-    pub fn look_interval(self) -> Duration {
-        LOOK_INTERVAL + self.0 / 8
+    /// Whether a yield or a needless wake-up takes the core from a queue of others, and finds the caches cold.
+    #[inline]
+    pub fn is_long(self) -> bool {
+        !self.0.is_zero()
     }
 
+    /// For how long a waiter takes short sleeps before it leaves its wait to the service thread, after which each piece of work
+    /// wakes both. A large call has work for a rank only every few turns.
+    pub fn restless_time(self, has_large_call: bool) -> Duration {
+        YIELD_TIME + self.0 * if has_large_call { LARGE_CALL_TURNS } else { 1 }
+    }
+
+    /// Nothing may end this sleep early, so it stays well within a turn.
     pub fn first_short_sleep(self) -> Duration {
         FIRST_SHORT_SLEEP + self.0 / 8
     }

@@ -11,7 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixDatagram;
 
 use rustix::io::Errno;
-use rustix::net::{self, SendFlags};
+use rustix::net::{self, SendFlags, SocketAddrUnix};
 use shoal_os::descriptor::Checked;
 use shoal_os::private_socket;
 
@@ -22,6 +22,7 @@ pub struct Doorbell {
     socket: Checked<UnixDatagram>,
     secret: Secret,
     node: usize,
+    own: (SocketAddrUnix, MacTag),
 }
 
 impl Doorbell {
@@ -29,15 +30,23 @@ impl Doorbell {
         let (socket, [name, tag]) = (UnixDatagram::unbound()?, name_and_tag(&secret, node, me));
         private_socket::bind(&socket, &name, &tag)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Checked::new(socket), secret, node })
+        Ok(Self { socket: Checked::new(socket), secret, node, own: (private_socket::address(&name), tag) })
     }
 
     /// Makes the doorbell of `sleeper` readable, if that process still exists.
     #[cold]
     pub fn ring(&self, sleeper: Local) {
         let [name, tag] = name_and_tag(&self.secret, self.node, sleeper);
-        let address = private_socket::address(&name);
-        let ring_by = |socket: &UnixDatagram| net::sendto(socket, &tag, SendFlags::DONTWAIT, &address);
+        self.ring_at(&private_socket::address(&name), &tag);
+    }
+
+    /// Rings this very doorbell. It does not allocate, since a signal handler may be the caller.
+    pub fn ring_own(&self) {
+        self.ring_at(&self.own.0, &self.own.1);
+    }
+
+    fn ring_at(&self, address: &SocketAddrUnix, tag: &MacTag) {
+        let ring_by = |socket: &UnixDatagram| net::sendto(socket, tag, SendFlags::DONTWAIT, address);
         // Unanswered rings count against the socket that sent them. If a fresh one would block too, it is the
         // sleeper's queue that is full, which wakes it just as well.
         if self.socket.get().ok().is_none_or(|socket| ring_by(socket) == Err(Errno::AGAIN)) {

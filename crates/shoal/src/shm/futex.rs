@@ -65,11 +65,6 @@ impl Futex {
     pub fn get_up(&self) {
         self.node_memory.futex(self.owner, Field::ShortSleep, IS_DOWN).store(0, Relaxed);
     }
-
-    /// Wakes the owner, if it has announced a short sleep.
-    pub fn nudge(&self) {
-        nudge(&self.node_memory, [self.owner], |_| {});
-    }
 }
 
 /// Wakes each of `sleepers`, which ascend, that has announced a short sleep. The rest go to `otherwise`.

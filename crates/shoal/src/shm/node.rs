@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_os::{Intent, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::COUNTER_STRIDE_BYTES;
-use shoal_wire::{At, Counter, Event, ExposedBuffer, Header, Process};
+use shoal_wire::{At, Counter, Event, ExposedBuffer, Header, Process, Thresholds};
 
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
@@ -136,13 +136,24 @@ impl Node {
     }
 
     #[inline(always)]
-    pub fn signal(&self, At(segment, offset): At<Region>, counter: Counter) {
+    pub fn signal(&self, at: At<Region>, counter: Counter) {
+        Self::raise(at, counter);
+        self.wake_watchers();
+    }
+
+    /// Wakes only those whose thresholds the counter of `strand` meets.
+    pub fn signal_strand(&self, at: At<Region>, counter: Counter, strand: usize) {
+        Self::raise(at, counter);
+        self.wake_watchers_but(|watcher| wake::sleeps_through(&self.node_memory, watcher, strand, counter));
+    }
+
+    #[inline(always)]
+    fn raise(At(segment, offset): At<Region>, counter: Counter) {
         let [value, first, second] = segment.words(offset);
         first.store(counter.signature[0], Relaxed);
         second.store(counter.signature[1], Relaxed);
         // Release: pairs with the acquire in `observe`.
         value.store(counter.value, Release);
-        self.wake_watchers();
     }
 
     #[inline(always)]
@@ -363,6 +374,19 @@ impl Node {
         wake::announce_sleep(&self.node_memory, self.me, awaited);
     }
 
+    /// Says which signals are to end the sleeps that are announced from now on.
+    pub fn set_thresholds(&self, thresholds: &Thresholds) {
+        wake::set_thresholds(&self.node_memory, self.me, thresholds);
+    }
+
+    /// What ends a sleep that this process has announced, from another of its threads.
+    pub fn waker(&self) -> impl Fn() + Send + Sync + use<> {
+        let (node_memory, doorbell, me) = (self.node_memory.clone(), self.doorbell.clone(), self.me);
+        move || {
+            futex::nudge(&node_memory, [me], |_| wake::receivers(&node_memory, [me], |_| doorbell.ring_own()))
+        }
+    }
+
     pub fn withdraw_sleep(&self) {
         wake::withdraw_sleep(&self.node_memory, self.me);
     }
@@ -378,7 +402,12 @@ impl Node {
 
     #[inline]
     pub fn wake_watchers(&self) {
-        wake::watchers(&self.node_memory, self.me, |index, bits| {
+        self.wake_watchers_but(|_| false);
+    }
+
+    #[inline]
+    fn wake_watchers_but(&self, spares: impl Fn(Local) -> bool) {
+        wake::watchers(&self.node_memory, self.me, spares, |index, bits| {
             self.wake((index, self.poll_group.delegate(&self.node_memory, index, bits)));
         });
     }

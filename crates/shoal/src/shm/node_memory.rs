@@ -37,7 +37,7 @@ pub type Local = usize;
 /// The parts of a process's control block. Each has cache lines of its own.
 #[derive(Clone, Copy)]
 pub enum Field {
-    /// A word: whether the owner wants its doorbell rung.
+    /// Whether the owner wants its doorbell rung, and for which signals.
     Asleep,
     /// A bit for each process that wants waking when the owner next raises a counter.
     Watchers,

@@ -5,7 +5,7 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create};
-use shoal_wire::{At, Counter, Event, Header, Staging, StagingClaim};
+use shoal_wire::{At, Counter, Event, Header, Staging, StagingClaim, Thresholds};
 
 use super::*;
 use crate::directory::{self, Directory, Listing, Secret};
@@ -253,6 +253,34 @@ fn a_signal_wakes_only_those_who_await_its_writer() {
     writer.signal(At(&written, 128), counter);
     assert!(is_rung(watcher.doorbell(), 0) && !is_rung(bystander.doorbell(), 0));
     assert_eq!(Node::observe(At(&watched, 128)), counter);
+}
+
+#[test]
+fn a_signal_of_a_large_call_wakes_only_those_whom_it_lets_go_on() {
+    let ([writer, watcher], _) = node(2);
+    let segment = enter(&writer, writer.node_memory().reserve_segment(SEGMENT_BYTES));
+    let mut thresholds = Thresholds { signature: [4, 5], marks: [u32::MAX; _] };
+    (thresholds.marks[2], thresholds.marks[13]) = (7, 9);
+    watcher.set_thresholds(&thresholds);
+    let wakes = |strand, mark: u64, signature| {
+        writer.signal_strand(At(&segment, 128), Counter { value: 3 << 32 | mark, signature }, strand);
+        is_rung(watcher.doorbell(), 0)
+    };
+    for (strand, mark, signature) in [(2, 7, [4, 5]), (13, 10, [4, 5]), (3, 1, [4, 6])] {
+        watcher.announce_sleep(&[0]);
+        assert!(!wakes(2, 6, [4, 5]) && !wakes(3, 100, [4, 5]) && !wakes(13, 8, [4, 5]));
+        assert!(wakes(strand, mark, signature));
+    }
+}
+
+#[test]
+fn another_thread_ends_a_sleep_on_the_doorbell_and_rings_nobody_who_is_awake() {
+    let ([sleeper], _) = node(1);
+    sleeper.waker()();
+    assert!(!is_rung(sleeper.doorbell(), 0));
+    sleeper.announce_sleep(&[]);
+    sleeper.waker()();
+    assert!(is_rung(sleeper.doorbell(), 0));
 }
 
 /// Waking all who wait for the reader took a flooded one 300 us for each message.

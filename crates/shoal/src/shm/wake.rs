@@ -6,14 +6,41 @@
 //!   fence                                     fence
 //!   look for work; if none, sleep             look at the flag or the bits; if set, ring
 //! ```
-//! One of the two fences comes first, so either the sleeper sees the work or the waker sees the sleeper.
+//! One of the two fences comes first, so either the sleeper sees the work or the waker sees the sleeper. The same holds for the
+//! sleeper's [`Thresholds`], which it writes before its flag. See journal/needless-wake-ups.md.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use shoal_wire::{Counter, Thresholds};
 
 use super::bitmap::{self, ones};
 // From the parent, so that tests/interleavings.rs can put its model checker's in its place.
 use super::fence;
 use super::node_memory::{Field, Local, NodeMemory};
+
+/// The words of [`Field::Asleep`] after the flag: the thresholds' signature, and their marks in pairs.
+const SIGNATURE: usize = 1;
+const MARKS: usize = 3;
+
+/// Says which signals of a large call are to end the sleeps that are announced from now on.
+pub fn set_thresholds(node_memory: &NodeMemory, me: Local, thresholds: &Thresholds) {
+    let pairs = thresholds
+        .marks
+        .chunks(2)
+        .map(|pair| pair.iter().rfold(0, |word, &mark| word << 32 | u64::from(mark)));
+    for (index, word) in (SIGNATURE..).zip(thresholds.signature.into_iter().chain(pairs)) {
+        node_memory.word(me, Field::Asleep, index).store(word, Relaxed);
+    }
+}
+
+/// Whether `sleeper` sleeps, and has no use for the counter of `strand` yet.
+pub fn sleeps_through(node_memory: &NodeMemory, sleeper: Local, strand: usize, counter: Counter) -> bool {
+    let word = |index| node_memory.word(sleeper, Field::Asleep, index).load(Relaxed);
+    let mut thresholds =
+        Thresholds { signature: [word(SIGNATURE), word(SIGNATURE + 1)], ..Thresholds::default() };
+    thresholds.marks[strand] = (word(MARKS + strand / 2) >> (strand % 2 * 32)) as u32;
+    word(0) != 0 && !thresholds.admit(strand, counter)
+}
 
 /// Asks to be woken by any frame, by room in a ring that the caller finds full, and by the next signal of one of
 /// `awaited`. The caller must then look for work once more before it sleeps.
@@ -41,15 +68,26 @@ pub fn receivers(node_memory: &NodeMemory, receivers: impl IntoIterator<Item = L
     receivers.into_iter().filter(|&receiver| claim(node_memory, receiver)).for_each(ring);
 }
 
-/// To be called after publishing a counter. Hands the watchers to `wake`, a word of a bitmap at a time.
+/// To be called after publishing a counter. Hands the watchers to `wake`, a word of a bitmap at a time. Those that it
+/// `spares` go on watching.
 #[inline]
-pub fn watchers(node_memory: &NodeMemory, me: Local, wake: impl Fn(usize, u64)) {
+pub fn watchers(
+    node_memory: &NodeMemory,
+    me: Local,
+    spares: impl Fn(Local) -> bool,
+    wake: impl Fn(usize, u64),
+) {
     fence(SeqCst);
     for index in 0..bitmap::words(node_memory.locals()) {
         let word = node_memory.word(me, Field::Watchers, index);
-        if word.load(Relaxed) != 0 {
+        let watching = ones(index, word.load(Relaxed));
+        let bits = watching
+            .filter(|&watcher| !spares(watcher))
+            .fold(0, |bits, watcher| bits | bitmap::locate(watcher).1);
+        if bits != 0 {
             // Acquire: pairs with the release in `announce_sleep`.
-            wake(index, word.swap(0, Acquire));
+            word.fetch_and(!bits, Acquire);
+            wake(index, bits);
         }
     }
 }

@@ -125,6 +125,12 @@ impl Port {
         }
     }
 
+    fn raise(&mut self, at: At<Memory>, Counter { value, signature: [a, b] }: Counter) {
+        self.assert_fenced();
+        assert!(value >= self.observe(at).value, "a counter went back");
+        at.0.write(at.1, [value, a, b].map(u64::to_le_bytes).as_flattened());
+    }
+
     /// For the moments at which another thread or process may go on to read what this one has copied.
     pub(crate) fn assert_fenced(&self) {
         assert_eq!(self.unfenced_copies, 0, "uncached copies are published without a fence");
@@ -454,7 +460,7 @@ impl SharedMemory for Port {
 
     fn end_lease(&mut self, staging: Staging<Memory>) {
         drop(staging);
-        self.world.borrow_mut().signal(self.me);
+        self.world.borrow_mut().signal(self.me, |_| true);
     }
 
     fn is_leased(&self, claim: StagingClaim) -> bool {
@@ -478,11 +484,14 @@ impl SharedMemory for Port {
         row.take_while(|&offset| wanted(self.observe(At(memory, offset)))).count()
     }
 
-    fn signal(&mut self, at: At<Memory>, Counter { value, signature: [a, b] }: Counter) {
-        self.assert_fenced();
-        assert!(value >= self.observe(at).value, "a counter went back");
-        at.0.write(at.1, [value, a, b].map(u64::to_le_bytes).as_flattened());
-        self.world.borrow_mut().signal(self.me);
+    fn signal(&mut self, at: At<Memory>, counter: Counter) {
+        self.raise(at, counter);
+        self.world.borrow_mut().signal(self.me, |_| true);
+    }
+
+    fn signal_strand(&mut self, at: At<Memory>, counter: Counter, strand: usize) {
+        self.raise(at, counter);
+        self.world.borrow_mut().signal(self.me, |thresholds| thresholds.admit(strand, counter));
     }
 
     fn observe(&mut self, at: At<Memory>) -> Counter {

@@ -11,7 +11,7 @@ use shoal_agent::AgentConfig;
 use shoal_engine::Group;
 use shoal_plan::RankMap;
 use shoal_transport::directory::{Directory, Vacancies};
-use shoal_wire::Process;
+use shoal_wire::{Process, Thresholds};
 
 use super::agenda::Agenda;
 use super::agents::Agency;
@@ -65,6 +65,7 @@ pub struct Host {
     pub reaction: Option<Duration>,
     /// The processes whose signals it listens for.
     pub awaited: Vec<Process>,
+    pub thresholds: Thresholds,
     next_turn: Option<Duration>,
     /// Its own time, which runs ahead of the agenda's by the work of its latest turn.
     pub clock: Duration,
@@ -263,12 +264,12 @@ impl World {
         }
     }
 
-    /// Wakes whoever waits for a signal from `process`.
-    pub fn signal(&mut self, process: Process) {
+    /// Wakes whoever waits for a signal from `process`, and has thresholds that it `meets`.
+    pub fn signal(&mut self, process: Process, meets: impl Fn(&Thresholds) -> bool) {
         let Host { node, clock, .. } = self.hosts[process];
         for local in 0..self.nodes[node].processes.len() {
             let neighbour = self.nodes[node].processes[local];
-            if self.hosts[neighbour].awaited.contains(&process) {
+            if self.hosts[neighbour].awaited.contains(&process) && meets(&self.hosts[neighbour].thresholds) {
                 self.nudge(neighbour, clock + NODE_LATENCY);
             }
         }

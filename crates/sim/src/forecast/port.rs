@@ -254,7 +254,15 @@ impl SharedMemory for Port {
         false
     }
 
-    shoal_wire::plain_answers!(map_segment, lease_staging, end_lease, is_leased, count_leading, is_waiting);
+    shoal_wire::plain_answers!(
+        map_segment,
+        lease_staging,
+        end_lease,
+        is_leased,
+        signal_strand,
+        count_leading,
+        is_waiting
+    );
 }
 
 impl Transport<Memory> for Port {

@@ -10,7 +10,9 @@ mod transport;
 pub use self::control::Control;
 pub use self::link_health::{BrokenLink, LinkHealth};
 pub use self::memory::{At, Compressed, Memory};
-pub use self::shared_memory::{Counter, ExposedBuffer, Mapped, SharedMemory, Staging, StagingClaim};
+pub use self::shared_memory::{
+    Counter, ExposedBuffer, Mapped, SharedMemory, Staging, StagingClaim, Thresholds,
+};
 pub use self::transport::{Event, Sources, Transfer, Transport};
 
 /// All five parts together. No method of any of them blocks.

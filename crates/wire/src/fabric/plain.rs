@@ -98,6 +98,11 @@ macro_rules! plain_answers {
             false
         }
     };
+    (signal_strand) => {
+        fn signal_strand(&mut self, at: $crate::At<Self::Region>, counter: $crate::Counter, _strand: usize) {
+            self.signal(at, counter);
+        }
+    };
     (book_link) => {
         fn book_link(&mut self, _time: std::time::Duration, _most: std::time::Duration) -> std::time::Duration {
             std::time::Duration::ZERO

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_plan::limits::STRANDS;
+
 use super::{At, Memory};
 use crate::Process;
 
@@ -20,6 +22,23 @@ impl Counter {
     pub fn has_reached(self, wanted: Self) -> bool {
         (wanted.value..=wanted.value | u64::from(u32::MAX)).contains(&self.value)
             && self.signature == wanted.signature
+    }
+}
+
+/// Which signals of one large call are worth waking a process for. A rank of a stream signals several times for each slab,
+/// and few of those let a given neighbour go on. The default admits all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Thresholds {
+    /// That call's. Any signal with another is admitted, since it may show a mismatch.
+    pub signature: [u64; 2],
+    /// By strand: the least mark that the process waits for.
+    pub marks: [u32; STRANDS],
+}
+
+impl Thresholds {
+    /// Whether raising the counter of `strand` may let the process go on.
+    pub fn admit(&self, strand: usize, counter: Counter) -> bool {
+        counter.signature != self.signature || counter.value as u32 >= self.marks[strand]
     }
 }
 
@@ -85,6 +104,8 @@ pub trait SharedMemory: Memory {
     fn is_leased(&self, claim: StagingClaim) -> bool;
     /// Writes a counter with release order, and wakes whoever sleeps on this process.
     fn signal(&mut self, at: At<Self::Region>, counter: Counter);
+    /// Like [`signal`](Self::signal), for a strand of a large call. It need not wake those whose [`Thresholds`] it does not meet.
+    fn signal_strand(&mut self, at: At<Self::Region>, counter: Counter, strand: usize);
     /// Reads a counter with acquire order.
     fn observe(&mut self, at: At<Self::Region>) -> Counter;
     /// Books `time` more on the link that the node's processes share, and returns how far ahead that is then booked, up

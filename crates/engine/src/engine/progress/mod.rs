@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_wire::limits::BEAT;
-use shoal_wire::{Fabric, Process, Sources};
+use shoal_wire::{Fabric, Process, Sources, Thresholds};
 
 use self::inbound::Intake;
 pub(crate) use self::inbound::Premature;
@@ -133,6 +133,22 @@ impl<F: Fabric> Engine<F> {
                 }
             });
         }
+    }
+
+    /// Whether a collective is under way on the bulk lane.
+    pub fn has_large_call(&self) -> bool {
+        self.active_comms.all(&self.comms).any(|comm| comm.collectives.bulk_signature().is_some())
+    }
+
+    /// Which signals of the [awaited](Self::awaited) processes may let a call go on.
+    pub fn thresholds(&self) -> Thresholds {
+        let all_calls = || self.active_comms.all(&self.comms).map(|comm| &comm.collectives);
+        let Some(signature) = all_calls().find_map(|calls| calls.bulk_signature()) else {
+            return Thresholds::default();
+        };
+        let mut thresholds = Thresholds { signature: signature.0, marks: [u32::MAX; _] };
+        all_calls().for_each(|calls| calls.lower(&mut thresholds));
+        thresholds
     }
 
     /// Runs the timers. Returns how soon it must be called again, or `None` if nothing is outstanding.
