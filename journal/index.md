@@ -18,6 +18,7 @@
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
+- [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.
 - [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
@@ -68,6 +69,7 @@
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
+- [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs half the processor time when ranks wake only for work.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures

@@ -142,6 +142,15 @@ fn bands_are_exact_with_any_number_of_peers_left_over() {
 }
 
 #[test]
+fn bands_with_three_leaders_for_each_peer_are_exact() {
+    for sizes in [vec![6; 8], vec![20; 15], vec![20, 6, 1, 20, 13, 19, 20, 7, 20, 20, 3, 20, 20, 20]] {
+        let case = Case::new(Layout::block(&sizes), Collective::Alltoall, 24).on(narrow_machine(256));
+        let (_, plans) = case.candidates().find(|(name, _)| name == BANDED).unwrap();
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{case}\n{flaw}"));
+    }
+}
+
+#[test]
 fn bands_are_repaired() {
     let (machine, traffic) = (narrow_machine(1000), Traffic::new(Flow::AllToAll, 16, |_, _| 10_001));
     let setup =
