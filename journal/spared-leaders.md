@@ -34,7 +34,7 @@ Nodes of 48 ranks had that too. The width is now rounded down, and a peer has tw
 
 Earlier ends trade the link for steps, at about 3 us for a point, and `pacing` was left alone. We expected much from the better prediction, and it gave nothing. Nor did smaller batches of unpacking, more writers, or longer or no shifts.
 
-FULL
+As built, the first 30 ms at 512x64 without priorities give 1,226 steps a second at 91% of the link.
 
 Without priorities each of three hops waits in the longest of 512 queues. Senders that write in random order make that about 20 slabs, or 80 us (calculated), and nothing here changes it.
 
