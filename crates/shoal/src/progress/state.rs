@@ -108,6 +108,10 @@ impl State {
         self.undriven_since = None;
         let has_moved =
             if blocking.is_some() { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };
+        // Such a pass may be long. Left as it was, the alarm would ring as soon as the caller computes, and take its core.
+        if self.engine.has_large_collective() {
+            self.alarm.go_stale();
+        }
         if has_moved {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {
@@ -117,6 +121,9 @@ impl State {
         } else if blocking.is_some() && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded()
         {
             hint::spin_loop();
+        } else if blocking.is_some() && self.backoff.shares_core() && self.engine.awaits_only_agents() {
+            // They need the core, and a new view ends a sleep.
+            self.backoff.exhaust();
         } else if blocking.is_some() && self.may_nap() {
             self.nap();
         } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
