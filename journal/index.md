@@ -18,6 +18,7 @@
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
+- [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.
 - [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
@@ -69,6 +70,7 @@
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
+- [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs half the processor time when ranks wake only for work.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures
@@ -91,7 +93,7 @@
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
-- [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see.
+- [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
