@@ -76,7 +76,7 @@ Noise and fast links lose nothing that these runs can show. The blocking transpo
 
 **The leg misses its aim,** and the link is no longer the cause: the compressed transpose needs about 265 ms of it, and the steps alone take 350. A step beside the transpose takes 855 us against 590 alone.
 With noise of about the same size on the wire it takes 780, and that leg would only just meet the aim. The coding is some 18 ms of each rank's time in a leg, by the rates above, and a step waits for whichever rank is doing it.
-These runs had the pacer that predicts each wait. Next to try: code the next frame ahead, while the rank has nothing else to do, and expand straight into the output, which saves a pass in the cache.
+That was a wrong guess in part: [the pacer booked each frame at its full length](quotas.md). Next to try: code the next frame ahead, while the rank has nothing else to do, and expand straight into the output, which saves a pass in the cache.
 
 ## Checks
 

@@ -20,6 +20,7 @@
 - [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
 - [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
+- [quotas](quotas.md): where a leg on shaped links goes; compressed frames were booked at full length; quotas of slabs, not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
 - [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
