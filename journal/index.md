@@ -21,6 +21,7 @@
 - [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.
 - [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
+- [quotas](quotas.md): where a leg on shaped links goes; compressed frames were booked at full length; quotas of slabs, not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
 - [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
