@@ -82,3 +82,4 @@ The first run of `tests/run prebuilt` passed 1,733 of mpi4py's tests and failed 
 
 The second run passed those tests, and then a resilient script could not import mpi4py. Its keeper preloads `libmpi_abi.so.1` into the interpreter, so mpi4py saw the standard ABI, for which its wheel has no module.
 `shoal mpich` had hidden that, by preloading the adapter first. The keeper now does so too, if the adapter is loaded.
+Both tests of the trial then passed, the first with only the commands of the environment on the path.

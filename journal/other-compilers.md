@@ -76,6 +76,8 @@ Nothing is freed under a request if the copy is on the stack, or if the call is 
 `tests/run other-compilers` builds `examples/fortran/waves.f90` with flang 19, by `mpifort` and by CMake. On 3x2 both have gfortran's digest, also after a node is killed.
 The example itself does not compile there, since it protects arrays without a count, so the trial adds the counts. Following an array needs its descriptor to stay in place, which standard Fortran does not promise.
 
+A sample of 76 cells, mostly of vector subscripts, had 21 right and 32 refused. The other 23 were wrong or crashed, each of a kind that is not promised, and each also fails with no MPI.
+
 ## Not tried
 
 ifx: PyPI has only Intel's runtime, and conda-forge no compiler. flang 22 from conda-forge compiles the modules and refuses the vector subscript, but its runtime could not be had, so nothing was linked.
