@@ -33,6 +33,11 @@ One draft build with switches, and one run of each. Each row adds to those above
 - **The longer sleep** needed a way for another thread to end it. The lock now rings the process's own doorbell.
 - The longer sleep, the 16 turns and the end of yields hold only where [turns](turns-of-a-crowded-core.md) do: from 16 ranks to a core, with hops of 300 us or more.
 
+| Release builds, three runs in turn; core-s | The transpose alone | A leg of 4 steps |
+|---|---|---|
+| 73dd8bbe | 6.1, 6.4, 5.7 | 8.6, 8.3, 9.1 |
+| **c9afd20e,** which has other work too | **3.5, 3.2, 3.9** | **6.6, 6.4, 6.4** |
+
 On 4x16 with two cores and hops of 1 ms, a job with a paused rank or a node that was cut off ended about 9 s after the fault, and one with a killed rank within 1.5 s. One whose connections were reset was exact (one run each).
 
 ## Wrong guesses

@@ -34,7 +34,16 @@ Nodes of 48 ranks had that too. The width is now rounded down, and a peer has tw
 
 Earlier ends trade the link for steps, at about 3 us for a point, and `pacing` was left alone. We expected much from the better prediction, and it gave nothing. Nor did smaller batches of unpacking, more writers, or longer or no shifts.
 
-As built, the first 30 ms at 512x64 without priorities give 1,226 steps a second at 91% of the link.
+## At full size
+
+    make forecast FORECAST='--algorithms shoal --parts both --compute-us 300 --halo-bytes 4096 --first-ms 80 --priorities'
+
+| 512x64, over a quarter of the transpose | Steps a second: before, and now | Aim | p99, us | Share of the link | Aim |
+|---|--:|--:|--:|--:|--:|
+| With priorities | 1,503, **1,562** | 1,600 | 797, 733 | 83.9%, **88.1%** | 85% |
+| Without | 1,210, **1,200** | 1,600 | 1,352, 1,087 | 85.8%, **90.7%** | 80% |
+
+**Both aims for the link hold, and both for steps are missed.** These runs also have [the new order of waits](needless-wake-ups.md).
 
 Without priorities each of three hops waits in the longest of 512 queues. Senders that write in random order make that about 20 slabs, or 80 us (calculated), and nothing here changes it.
 
