@@ -34,7 +34,8 @@ A frame is booked before it is written, and the difference was to be settled lat
 
 So the marked leg gains 9%, but `forecast`'s only 3%, with ranges that overlap: 1.77 times Intel MPI's speed, where the bar is 2.0. About 100 ms are still left after its last step.
 A node's first rank carries two of five peers, and seems to have no time to code more. With carriers in turn (`rotating()` in `Remote::new`) the marked leg took **402** (400, 410).
-That is not adopted: both series on noise that would have checked it ran out of time while the host stole a fifth of the cores, and [an earlier search](even-pace.md) saw it lose 8 ms there. It is the next thing to try.
+That is not adopted: both series on noise that would have checked it ran out of time while the host stole a fifth of the cores, and [an earlier search](even-pace.md) saw it lose 8 ms there.
+In a draft build it lost nothing on 6x2, 3x4 or 5,1,4,2: medians of five to nine legs were 0.96 to 1.01 of those before. It is the next thing to try, with `kept` and the counts of connections.
 
 ## What the prototype does
 
