@@ -153,6 +153,7 @@
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
 - [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
+- [trial-of-merged-sends](trial-of-merged-sends.md): a second reader tries merged sends and receipts.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
