@@ -21,6 +21,7 @@
 - [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.
 - [needless-copies](needless-copies.md): halos were sent twice beside a transpose, which slowed the uneven leg.
 - [lockstep](lockstep.md): a transpose that sends one batch in each of the program's steps: built, measured and not adopted.
+- [quotas](quotas.md): where a leg on shaped links goes; compressed frames were booked at full length; quotas of slabs, not adopted.
 - [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
 - [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
@@ -93,7 +94,7 @@
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
-- [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see.
+- [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
@@ -152,6 +153,7 @@
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
 - [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
+- [trial-of-merged-sends](trial-of-merged-sends.md): a second reader tries merged sends and receipts.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
