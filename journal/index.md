@@ -71,7 +71,7 @@
 - [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
-- [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs half the processor time when ranks wake only for work.
+- [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs two fifths less processor time when ranks wake only for work.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures
@@ -153,6 +153,7 @@
 - [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
 - [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
+- [trial-of-merged-sends](trial-of-merged-sends.md): a second reader tries merged sends and receipts.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
