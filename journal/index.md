@@ -130,6 +130,7 @@
 - [exact-sum](exact-sum.md): one long integer, filled by levels, and one allreduce.
 - [valgrind](valgrind.md): why a MAC looked unset, and what else memcheck found in real programs.
 - [recipes](recipes.md): the conda package built and installed, and the Spack recipe as far as its build.
+- [trial-of-restored-tests](trial-of-restored-tests.md): the restored tests, a loosened oracle and five mends, read by a model that wrote none of them.
 - [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
