@@ -131,6 +131,7 @@
 - [valgrind](valgrind.md): why a MAC looked unset, and what else memcheck found in real programs.
 - [recipes](recipes.md): the conda package built and installed, and the Spack recipe as far as its build.
 - [trial-of-sites](trial-of-sites.md): other compilers, MPICH's ABI, the exact sum and valgrind, tried by models that wrote none of them.
+- [trial-of-bins-and-valgrind](trial-of-bins-and-valgrind.md): bins, the adapter's arrays and unread handles, tried by a model that wrote none of them.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
 - [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
