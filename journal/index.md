@@ -140,6 +140,7 @@
 - [trial-of-bundles](trial-of-bundles.md): bundles, packed blocks and stretched timers, tried by a model that wrote none of them.
 - [trial-of-batches](trial-of-batches.md): batches, loans and messages that go with their RTS, tried by a model that wrote none of them.
 - [trial-of-bands-and-ushers](trial-of-bands-and-ushers.md): transposes in bands, listed counts and agreement by ushers, tried by a model that wrote none of them.
+- [trial-of-the-ledger](trial-of-the-ledger.md): the booking of compressed frames and the takeover alarm, read by a model that wrote neither.
 - [request-path](request-path.md): first tests for plain messages, Fortran's buffers and flushes, and what a short halo still costs.
 - [trial-of-compression](trial-of-compression.md): compression and huge pages, tried by a model that wrote neither.
 - [trial-of-moves](trial-of-moves.md): draining, tried by a model that wrote none of it. A move could lose a checkpoint.
