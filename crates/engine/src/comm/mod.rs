@@ -268,8 +268,6 @@ impl<F: Fabric> Comm<F> {
     }
 
     /// Handles a frame, and returns whether it was a message that no receive waited for.
-    ///
-    /// The compiler makes a copy of the handling for eager messages, with all that they do not need left out.
     #[inline(never)]
     pub fn deliver(
         &mut self,
