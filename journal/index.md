@@ -155,6 +155,7 @@
 - [merged-sends](merged-sends.md): TCP merges a long run of blocking sends, and its receiver acknowledges at once.
 - [receipts](receipts.md): a busy rank sends long messages with no copy of its own; splicing them lost.
 - [trial-of-merged-sends](trial-of-merged-sends.md): a second reader tries merged sends and receipts.
+- [trial-of-direct-receives](trial-of-direct-receives.md): the trimmed path of short messages, tried by a model that wrote none of it.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
