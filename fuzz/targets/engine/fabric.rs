@@ -159,6 +159,7 @@ impl SharedMemory for Port {
     shoal_wire::plain_answers!(
         map_segment,
         lease_staging,
+        signal_strand,
         end_lease,
         is_leased,
         book_link,
