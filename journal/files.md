@@ -158,5 +158,8 @@ The upstream suites ran on a build of about 72ed1a6e, on a very busy machine. Th
 | The tidal model's file is the same on any layout | Holds |
 
 ## An independent write with holes
-It now takes the aggregators' mapping too, for over 64 runs that start at most 2 KiB apart. Two ranks that each write 65,536 runs of 32 bytes took 2.3 times as long as the collective write, where they had taken 47 times
+[A patch](mapped-holes.patch) gives it the aggregators' mapping too, for over 64 runs that start at most 2 KiB apart. Two ranks that each write 65,536 runs of 32 bytes took 2.3 times as long as the collective write, where they had taken 47 times
 (one run each, on a busy machine). On a shared file system each run is still a system call.
+
+**It was taken out again.** A mapping cannot extend a file, so it writes the last byte first. An interrupted write then leaves nothing, or a file of full length with zeroes in it, where it used to leave its start.
+`a_rank_that_is_killed_or_paused_strands_no_lock` waits for that start, and hung in every run. Mapping only what the file already covers would keep the order, and was not tried.

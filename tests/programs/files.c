@@ -312,7 +312,7 @@ static void sparse(void) {
     OK(MPI_File_close(&file));
 }
 
-/* Each rank's ints are followed by a hole, so that they are written through a mapping. The argument is how many it has. */
+/* Each rank's ints are followed by a hole, so that aggregators write through a mapping. The argument is how many it has. */
 static int write_with_holes(MPI_File file, bool is_alone) {
     for (int index = 0; index < argument; index++)
         numbers[index] = 2 * (index * size + rank) + 1;

@@ -1,16 +1,16 @@
 //! Reads and writes that a rank makes by itself.
 //!
-//! A write never reads a stretch to write it back, since that would undo what others write to the holes meanwhile. It makes a system
-//! call for each run, unless it can [map](Disk::write_mapped) many. A read does take in small holes, which is known as data sieving.
+//! A write makes one system call for each run of the file. It never reads a stretch to write it back, since that would undo
+//! what others write to the holes meanwhile. A read does take in small holes, which is known as data sieving.
 
 use std::ops::Range;
 
-use shoal_os::{MappedFile, Region};
+use shoal_os::Region;
 
 use crate::access::{Access, Direction};
 use crate::disk::Disk;
 use crate::error::Result;
-use crate::limits::{CHUNK_BYTES, MAX_MAPPED_STRIDE_BYTES, MIN_MAPPED_RUNS, SIEVED_HOLE_BYTES, SIEVED_RUNS};
+use crate::limits::{CHUNK_BYTES, SIEVED_HOLE_BYTES, SIEVED_RUNS};
 
 /// Moves some of an access's positions, and returns the position reached. Only a read at the end of the file stops short.
 /// `may_go_on` is asked before each system call.
@@ -55,13 +55,13 @@ pub fn transfer(
     Ok(positions.end)
 }
 
-/// Collects the runs that one read or one mapping can serve.
+/// Collects the runs that one system call can serve.
 struct Batch<'a> {
     disk: &'a Disk,
     direction: Direction,
     may_go_on: &'a dyn Fn() -> Result,
     memory: &'a Region,
-    /// Ascending offsets, for the memory from `moved_bytes` on.
+    /// Ascending offsets, for the memory from `moved_bytes` on. A write has at most one.
     runs: Vec<Range<u64>>,
     moved_bytes: usize,
     /// Whether a read has met the end of the file.
@@ -79,7 +79,6 @@ impl Batch<'_> {
                     return Ok(());
                 }
                 Some(..=SIEVED_HOLE_BYTES) if self.direction == Direction::Read => {}
-                Some(_) if run.start - last.start <= MAX_MAPPED_STRIDE_BYTES as u64 => {}
                 _ => self.flush()?,
             }
         }
@@ -91,15 +90,7 @@ impl Batch<'_> {
 
     fn flush(&mut self) -> Result {
         let (Some(first), Some(last)) = (self.runs.first(), self.runs.last()) else { return Ok(()) };
-        let span = first.start..last.end;
-        match self.direction {
-            Direction::Read => self.read(span),
-            Direction::Write => self.write(span),
-        }
-    }
-
-    fn read(&mut self, Range { start, end }: Range<u64>) -> Result {
-        let span_bytes = (end - start) as usize;
+        let (start, span_bytes) = (first.start, (last.end - first.start) as usize);
         (self.may_go_on)()?;
         let has_holes = self.runs.len() > 1;
         let span = if has_holes {
@@ -107,7 +98,10 @@ impl Batch<'_> {
         } else {
             self.memory.slice(self.moved_bytes, span_bytes)
         };
-        let found_bytes = self.disk.read(start, &span)?;
+        let found_bytes = match self.direction {
+            Direction::Read => self.disk.read(start, &span)?,
+            Direction::Write => self.disk.write(start, &span).map(|()| span_bytes)?,
+        };
         for run in self.runs.drain(..) {
             let [from, to] = [run.start, run.end].map(|offset| found_bytes.min((offset - start) as usize));
             if has_holes {
@@ -118,46 +112,4 @@ impl Batch<'_> {
         self.is_at_end = found_bytes < span_bytes;
         Ok(())
     }
-
-    fn write(&mut self, span: Range<u64>) -> Result {
-        let end = self.moved_bytes + bytes_in(&self.runs);
-        let write_run = |offset, start, bytes| {
-            (self.may_go_on)()?;
-            self.disk.write(offset, &self.memory.slice(start, bytes))
-        };
-        let is_written = self.runs.len() > MIN_MAPPED_RUNS && {
-            // A mapping cannot make the file longer. If it fails, the plain writes below find out why.
-            write_run(span.end - 1, end - 1, 1)?;
-            self.disk.write_mapped(span, |mapped| self.copy_to(mapped))?
-        };
-        if !is_written {
-            let mut start = self.moved_bytes;
-            for run in &self.runs {
-                let bytes = (run.end - run.start) as usize;
-                write_run(run.start, start, bytes)?;
-                start += bytes;
-            }
-        }
-        self.runs.clear();
-        self.moved_bytes = end;
-        Ok(())
-    }
-
-    /// Returns whether all runs have been written.
-    fn copy_to(&self, mapped: &MappedFile) -> Result<bool> {
-        let mut start = self.moved_bytes;
-        for runs in self.runs.chunks(MappedFile::MAX_RUNS) {
-            let packed = self.memory.to_vec(start, bytes_in(runs));
-            (self.may_go_on)()?;
-            if mapped.write(runs, &packed).is_err() {
-                return Ok(false);
-            }
-            start += packed.len();
-        }
-        Ok(true)
-    }
-}
-
-fn bytes_in(runs: &[Range<u64>]) -> usize {
-    runs.iter().map(|run| (run.end - run.start) as usize).sum()
 }

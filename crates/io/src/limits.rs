@@ -41,7 +41,7 @@ pub const CHUNK_BYTES: usize = 4 << 20;
 /// An independent read takes in holes of up to this size, which cost about as much as another system call.
 pub const SIEVED_HOLE_BYTES: u64 = 8 << 10;
 
-/// The most runs that one such read serves, or one mapping for an independent write.
+/// The most runs that one such read serves.
 pub const SIEVED_RUNS: usize = 1 << 16;
 
 /// A block goes through a mapping if it has so many runs, which pay for mapping it.
