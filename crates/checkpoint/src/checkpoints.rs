@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal::init::settings::Settings;
+use shoal::link::page::{Word, word};
 use shoal::{Backlog, Communicator, InPlace, Operation, link};
 use shoal_os::Region;
 
@@ -180,9 +182,13 @@ impl<'job> Checkpoints<'job> {
     }
 
     /// Fails on all ranks if any message is unfinished, wherever it is. A recovery would lose it.
+    /// The same sum tells every keeper how much input rank 0's set-up has read.
     fn check_no_messages(&self, own: Backlog) -> Result {
-        let mut sums = [own.balance, own.has_unreceived.into(), own.is_receiving.into()];
+        let unread = if self.comm.rank() == 0 { word(Word::OwnUnreadInput).load(Relaxed) } else { 0 };
+        let mut sums = [own.balance, own.has_unreceived.into(), own.is_receiving.into(), unread as _];
         self.comm.allreduce(InPlace, &mut sums, Operation::Sum)?;
+        let [sums @ .., unread] = sums;
+        word(Word::CommittedUnreadInput).store(unread as u64, Relaxed);
         if sums == [0; 3] {
             return Ok(());
         }

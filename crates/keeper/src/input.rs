@@ -266,12 +266,19 @@ impl Feeder {
     /// The model waits meanwhile. If it goes on from a checkpoint, the lines that its steps have read are not for it.
     pub fn end_setup(&mut self, is_from_checkpoint: bool) -> crate::Result {
         let position = self.note_reading()?;
-        if self.read_by_steps.is_none() {
-            self.taken_by_setup = self.taken;
-        } else if is_from_checkpoint && position > self.taken_by_setup {
+        let has_read_steps_lines = if self.is_inherited {
+            (1..=position as u64).contains(&word(Word::CommittedUnreadInput).load(Relaxed))
+        } else {
+            self.read_by_steps.is_some() && position > self.taken_by_setup
+        };
+        if is_from_checkpoint && has_read_steps_lines {
             // The checkpoint may already hold what those lines did.
             return Err(crate::Error::Final(READ_IN_STEPS.into()));
         }
+        if self.read_by_steps.is_none() {
+            self.taken_by_setup = self.taken;
+        }
+        word(Word::OwnUnreadInput).store(self.taken_by_setup as u64 + 1, Relaxed);
         let is_over = position == self.bytes.len() && self.beyond == Beyond::End;
         let Some(pipe) = &mut self.pipe else { return Ok(()) };
         pipe.is_in_steps = true;

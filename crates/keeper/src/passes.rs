@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use shoal::init::settings::Settings;
 use shoal::link::moves::Plan;
 use shoal::link::page::{Welcome, Word, word};
-use shoal::{Communicator, link};
+use shoal::{Communicator, Operation, link};
 
 use crate::birth::Births;
 use crate::input::Input;
@@ -146,7 +146,10 @@ impl<'job> Keeper<'job> {
             self.cause.take_if(|_| prepared.is_err());
             prepared?;
         }
-        self.post.during(None, || comm.barrier())?;
+        // This is the barrier behind the hook too.
+        let unread = word(Word::CommittedUnreadInput);
+        let known = self.post.during(None, || comm.allreduce_one(unread.load(Relaxed), Operation::Max))?;
+        unread.store(known, Relaxed);
         let cause = self.cause.take();
         let welcome = Welcome {
             pass,

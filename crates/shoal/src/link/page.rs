@@ -14,7 +14,7 @@ use super::shelf;
 
 /// What the page is called on the shelf.
 pub const NAME: &str = "link";
-const WORDS_BYTES: usize = 64;
+const WORDS_BYTES: usize = 128;
 
 /// The words, as offsets. Each stands alone.
 #[derive(Clone, Copy)]
@@ -33,6 +33,10 @@ pub enum Word {
     IsMovable = 40,
     /// See [`has_way_back`](super::moves::has_way_back).
     HasWayBack = 48,
+    /// The first position of a piped standard input, counted from 1, that the model's set-up has not read. 0 if it is no pipe.
+    OwnUnreadInput = 56,
+    /// Rank 0's [`OwnUnreadInput`](Self::OwnUnreadInput) at the last commit, which outlives that rank here.
+    CommittedUnreadInput = 64,
 }
 
 /// The model ends because another rank has aborted.
