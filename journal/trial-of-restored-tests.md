@@ -2,11 +2,11 @@
 
 A model that wrote none of it read the changes, and tried the mend of standard input on real processes. It ran none of the changed tests.
 
-## A wrong answer is left
+## A wrong answer was left
 
 [The mend of piped input](bugs/set-up-gets-the-steps-input.md) holds while rank 0's keeper lives: three such jobs were refused, one of them after two faults.
 A spare that becomes rank 0 does not know how far the lost set-up had read. Its own set-up gets a line that the steps had used, and is refused only if the steps then read or poll again.
-A model that does not ended with status 0 on 14 for 7, in three runs of three, and before the mend too. It is [a known issue](../tests/known/spare_gets_a_line_that_the_steps_have_used).
+A model that does not ended with status 0 on 14 for 7, in three runs of three, and before the mend too. It has been [mended since](bugs/set-up-gets-the-steps-input.md#on-a-spare).
 The set-up's place in the pipe must outlive its node, in the checkpoint or in the keepers' records. Cutting the record short once steps have read would not do, since the line may be in it before any step runs.
 
 ## Are the tests as strict?

@@ -9,3 +9,12 @@ Found by restoring a test that had been dropped when keepers came: a model that 
 **Fix.** It remembers how much the set-ups had taken before any step read. A pass that goes on from a checkpoint, and has taken more, fails the job before its first step.
 
 **Test.** `a_polled_pipe_repeats_no_command_in_silence_and_hangs_no_reader` in [keepers.rs](../../tests/suite/recovery/keepers.rs).
+
+## On a spare
+
+That place died with rank 0's keeper. A spare's set-up got the line from the record of the job's start, and a model ended on 14 for 7.
+
+Now each commit carries the place to every keeper, as a fourth term of the sum that looks for unfinished messages. The barrier before a pass became a maximum, which tells the spares. So it costs no further message.
+A spare is refused if its set-up reads past that place, even if no step had read there. Whether a step has read is noted by the keeper some time later, so a commit cannot rely on it.
+
+**Test.** `a_spares_set_up_does_not_get_a_line_that_the_steps_have_used`, in the same file.

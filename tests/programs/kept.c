@@ -4,7 +4,7 @@
  *   WHEN    `always`, at the `start`, `before` the loop or `after` it, in place of that
  *   SHARE   the rank's number, 1 unless given
  *   READS   rank 0 reads its number from standard input: in `setup`, or in each of the `steps`, or in `some` that have a line.
- *           With `all`, it is the input's size in MiB
+ *           With `once`, it does so in step 7. With `all`, it is the input's size in MiB
  *   WAITS   after the harm, each pass waits for a line: in its `setup`, or as its `steps` begin
  *   ORPHAN  each rank leaves a process that appends to this file
  *   IDLE    the ranks say `ready` at step 25, and count SIGUSR2 until they get SIGUSR1
@@ -72,6 +72,8 @@ static int model(void *unused) {
     while (step < 40) {
         if (is("READS", "some"))
             share = 0;
+        if (is("READS", "once") && step == 7)
+            read_share();
         if (is("READS", "steps") || (is("READS", "some") && poll(&(struct pollfd){0, POLLIN, 0}, 1, rank ? 0 : 20) == 1))
             read_share();
         int number = share;

@@ -300,6 +300,16 @@ fn two_distant_nodes_that_others_may_join_can_start() {
     );
 }
 
+/// The spare has the line from the record of the job's start, and its steps never read again.
+#[test]
+fn a_spares_set_up_does_not_get_a_line_that_the_steps_have_used() {
+    let job = "WAITS=setup HARM=keeper VICTIM=0 READS=once shoal run --layout 3x1 --spares 1 $MODEL < pipe";
+    assert_refused(
+        &format!("mkfifo pipe; exec 7<> pipe; echo 7 >&7; {job}"),
+        "what the steps have read from standard input",
+    );
+}
+
 #[test]
 fn a_keeper_takes_no_more_of_a_pipe_than_its_model_does() {
     assert_prints("seq 3 | { READS=setup $MODEL; echo left: $(cat); }", &["sum 40", "left: 2 3"]);
