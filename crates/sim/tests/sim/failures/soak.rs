@@ -90,6 +90,27 @@ fn damage_is_an_error_in_time_though_its_sender_pauses() {
     assert!(is_in_time && late.is_empty(), "the pause put off the error: {is_in_time}, {late:?}");
 }
 
+/// Passes on the reason for which a seed fails.
+fn replay(seed: u64) {
+    if let Err(failure) = faults::run(seed, false) {
+        panic!("{}", failure.reason);
+    }
+}
+
+/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "after it was due")]
+fn an_error_is_in_time_though_a_second_link_stops_during_the_detour() {
+    replay(5_000_731_046_757);
+}
+
+/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a vote took")]
+fn a_vote_is_in_time_through_a_series_of_partitions() {
+    replay(9_500_731_046_199);
+}
+
 /// The oracle once misjudged this seed, whose frames have since changed. See journal/bugs/oracle-misses-a-late-relay.md.
 #[test]
 fn an_error_is_in_time_though_a_relay_comes_and_goes() {
