@@ -1,6 +1,6 @@
 # Every bar on the final code
 
-Commit 71ee9c5e against the bars of `bench/testbed/accept`, beside the last release, 534e97cc, and the baseline, da8c0db. Later commits mend recovery and tests.
+Commit 71ee9c5e against the bars of `bench/testbed/accept`, beside the last release, 534e97cc, and the baseline, da8c0db. [A later commit](#again-at-6013e408-on-a-busy-host) was timed only on a busy host, and [forecast again](spared-leaders.md).
 
 ## Method
 
@@ -99,3 +99,39 @@ da8c0db lacks calls that `fields` and `uneven` need, and was left out of the lon
 ## What stands in the way
 
 [Pencils and the direct leg](huge-pages.md#huge-pages-from-the-start) pay for pinning small pages, for the guard and for the checksums. [Legs on shaped links](lockstep.md) and [halos](halo-bars.md) have entries of their own.
+
+## Again at 6013e408, on a busy host
+
+This has [merged sends](merged-sends.md), [receipts](receipts.md), [fewer wake-ups](needless-wake-ups.md) and the mended [ledger](quotas.md). `accept main` and `messages` ran with one repeat, under 73dd8bbe and 6013e408 in turn, three times (**emulated**).
+**The host was busy throughout:** in a run of 250 to 340 s the cores waited 25 to 580 s for it. So these figures show Shoal on a noisy machine, and do not replace the tables above. Each is over the best peer of its own run, and the verdict is the median's.
+
+| Figure | Bar | Verdict | 6013e408 | 73dd8bbe |
+|---|---|---|---|---|
+| 6x4 with priorities: leg | 1.7 | **missed** | 1.42, 1.05, 1.43 | 1.35, 1.03, 0.70 |
+| Step beside / alone | at most 1.15 | **missed** | 2.11, 2.28, 1.46 | 1.47, 2.64, 6.69 |
+| p99 beside / mean alone | at most 2 | **missed** | 11.42, 11.43, 3.62 | 2.77, 12.02, 28.76 |
+| Step alone | 1.0 | held | 1.11, 0.85, 1.04 | 1.00, 0.88, 0.94 |
+| 6x4: leg | 1.5 | **missed** | 1.05, 1.37, 1.04 | 1.27, 1.04, 1.17 |
+| Uneven nodes: leg | 1.4 | **missed** | 0.91, 1.31, 1.44 | 0.33, 0.77, 1.28 |
+| With priorities and land: leg | 2.0 | **missed** | 1.74, 1.61, 1.75 | 1.74, 1.63, 1.95 |
+| With land: columns | 1.5 | **missed** | 1.38, 1.40, 1.63 | 4.47, 1.67, 1.75 |
+| 4x8 direct: leg | 1.2 | **missed** | 0.94, 1.06, 1.17 | 0.26, 1.08, 1.11 |
+| p99 beside / mean alone | at most 3 | **missed** | 12.77, 19.14, 7.14 | 23.84, 11.28, 7.15 |
+| 4x8 direct: rows | 1.3 | **missed** | 0.98, 1.19, 1.14 | 0.83, 1.25, 1.14 |
+| Columns | 1.45 | **missed** | 0.96, 1.20, 1.31 | 0.58, 1.13, 1.26 |
+| 4x4 direct: rows | 1.1 | held | 1.19, 1.35, 1.11 | 1.16, 0.92, 0.85 |
+| Columns | 1.1 | held | 1.10, 1.16, 0.98 | 1.04, 1.03, 1.04 |
+| 8 fields of 512 B | 5 | **missed** | 2.75, 2.80, 2.71 | 2.56, 2.93, 2.44 |
+| Of 4 KiB | 3 | **missed** | 1.85, 1.84, 1.98 | 1.63, 2.02, 1.75 |
+| A neighbourhood call | 2.5 | **missed** | 1.48, 1.64, 1.50 | 1.54, 1.54, 1.30 |
+| 1x64: least | 1.1 | **missed** | 0.85, 0.92, 0.96 | 0.94, 0.98, 1.07 |
+| 1x16 halos: mean | 1.5 | **missed** | 1.00, 0.89, 0.91 | 0.92, 0.88, 0.90 |
+| Least | 1.0 | **missed** | 0.67, 0.64, 0.63 | 0.69, 0.55, 0.64 |
+| 4x8 halos: mean | 1.1 | **missed** | 0.75, 0.90, 0.68 | 0.45, 0.78, 0.96 |
+| Least | 0.8 | **missed** | 0.55, 0.68, 0.54 | 0.29, 0.60, 0.81 |
+| 6x4 uneven: mean | 1.2 | **missed** | 0.82, 0.89, 1.04 | 0.71, 0.68, 0.69 |
+| Least | 0.9 | **missed** | 0.53, 0.64, 0.54 | 0.33, 0.35, 0.34 |
+| On uneven nodes: mean | 1.2 | **missed** | 0.80, 0.67, 0.80 | 0.65, 0.68, 0.74 |
+| Least | 0.9 | **missed** | 0.58, 0.48, 0.40 | 0.40, 0.40, 0.46 |
+
+Only the uneven exchanges on 6x4 have gained with ranges apart. A leg on 6x4 is no faster. Columns with land had a lower ratio and took longer in each pair: 300, 200 and 171 ms for 162, 169 and 159. That was not traced, and the ledger's mend is the first suspect.
