@@ -134,4 +134,5 @@ This has [merged sends](merged-sends.md), [receipts](receipts.md), [fewer wake-u
 | On uneven nodes: mean | 1.2 | **missed** | 0.80, 0.67, 0.80 | 0.65, 0.68, 0.74 |
 | Least | 0.9 | **missed** | 0.58, 0.48, 0.40 | 0.40, 0.40, 0.46 |
 
-Only the uneven exchanges on 6x4 have gained with ranges apart. A leg on 6x4 is no faster. Columns with land had a lower ratio and took longer in each pair: 300, 200 and 171 ms for 162, 169 and 159. That was not traced, and the ledger's mend is the first suspect.
+Only the uneven exchanges on 6x4 have gained with ranges apart. A leg on 6x4 is no faster. Columns with land had a lower ratio and took longer in each pair: 300, 200 and 171 ms for 162, 169 and 159. That was the host. On a quiet one, in ten runs each in turn, they took 159 to 162 ms at 1345ff66 and 159 to 163 at 73dd8bbe.
+There the leg with land took 547, 509, 502, 512 and 505 ms, for 549, 600, 540, 540 and 537: 6% less by the medians.

@@ -18,3 +18,8 @@ Now each commit carries the place to every keeper, as a fourth term of the sum t
 A spare is refused if its set-up reads past that place, even if no step had read there. Whether a step has read is noted by the keeper some time later, so a commit cannot rely on it.
 
 **Test.** `a_spares_set_up_does_not_get_a_line_that_the_steps_have_used`, in the same file.
+
+A model that did not write this tried it, once each: two losses of rank 0, a loss before the first commit, drains, namelists, C++ streams and `--restarts` all held.
+
+**Two ways are left,** as they were before. In both the place in the input is state that the model has not protected, so they belong to [what the check misses](../proof-of-recovery.md#what-it-cannot-see).
+A job that stopped at its commit, and is resumed with the same pipe or file, gives its steps the first lines again: 525 for 900, with status 0. And a keeper counts whole lines, so it cannot see a step take the rest of a line that the set-up began.
