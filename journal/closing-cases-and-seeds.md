@@ -43,3 +43,33 @@ Most of the 39 that did not run have over 16 ranks. At 63481701, where 379 of 39
 The slowest error took 9.6 s, and the slowest agreement 29.9 s (simulated). That mix has no seeds with weather or with over 100 nodes.
 
 Seed 5500720002371 failed. The library is right, and [the oracle counts a revocation that was never made](bugs/oracle-counts-an-unmade-revocation.md).
+
+## All of them, at 6013e408
+
+These ran on a release build, all at once, at a load of up to 310. The seeds ran beside them and beside CI at idle priority. **No run gave a wrong answer or lost data.**
+1345ff66 differs by [the mend of piped input](bugs/set-up-gets-the-steps-input.md#on-a-spare) and by [writing runs in order again](files.md#an-independent-write-with-holes). What is marked * ran on it, on a calmer machine.
+
+| Check | Run | Passed |
+|---|--:|--:|
+| Outside cases of earlier bugs; four that time errors in large jobs* | 396 | 385 |
+| Those on lost data and stored checkpoints, again* | 17 | 17 |
+| Scenarios of the history, with 2.3 million calls | 73 | 73 |
+| Jobs of the record, with 65,951 calls | 18 | 18 |
+| `accept exact`; again* | 8; 8 | 6; 8 |
+| `accept faults`; `accept weather`* | 18; 6 | 18; 6 |
+| Tests on soft-RoCE | 10 | 9, and 1 failed as expected |
+| Mixed seeds, 50,000 from each million of 730 to 735 | 300,000 | 299,997 |
+
+- **Five cases show known bugs:** a launcher of another build, the old recipe in an outage, and three slow patterns. The write with holes held only with the mapping, which is gone.
+- **Two cases and two sweeps of `exact` ran out of time** in the first minutes, at the highest load. The cases were `exit_of_a_forked_child_gives_wrong_sums`, which takes that for a hang, and `column_transpose_beside_steps_hangs`.
+  Their programs took about as long under 73dd8bbe in four runs side by side, and all four held on the calmer machine. No job was examined while it was slow, so load is the likely cause and not a proved one.
+- **Four could not be staged.** The tidal pause and the Fortran recipe are as above. `detour_is_missed_after_many_respawns` did not reach its cut.
+  `transpose_cut_link_found_late` waits for an error and gets none: in a run of its control at 73dd8bbe, the data went round the cut link.
+
+Three seeds are late. Each is a known issue with a test, and none was traced further than its faults.
+
+| Seed | Late | Faults |
+|---|---|---|
+| 5000731046757 | An error after 10.07 s | A link stops, and 2.6 s later another of the same node |
+| 5500734028179 | An error after 11.1 s | A link drops large packets, and a node pauses for 3.3 s |
+| 9500731046199 | A vote of 30.5 s | A pause, a loss of power and a series of partitions, while nodes join |

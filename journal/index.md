@@ -186,7 +186,7 @@
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [trial-of-mixed-faults](trial-of-mixed-faults.md): compression beside every kind of call, and faults during a move, where a lost recruit failed the job.
 - [long-runs](long-runs.md): the last runs of the known cases, half a million seeds, the trials of endurance and the fleet's faults, with every miss.
-- [closing-cases-and-seeds](closing-cases-and-seeds.md): the known cases, soft-RoCE and 180,000 seeds after batches, bands and the tree, and what was not run.
+- [closing-cases-and-seeds](closing-cases-and-seeds.md): the known cases, the history, soft-RoCE and 300,000 seeds, of which three are late.
 - [loosened-checks](loosened-checks.md): the tests and promises that had been made less strict, and what became of each.
 - [ten-seconds](ten-seconds.md): how soon a fault is an error everywhere, on up to 1,000 nodes.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
