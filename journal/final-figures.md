@@ -136,3 +136,6 @@ This has [merged sends](merged-sends.md), [receipts](receipts.md), [fewer wake-u
 
 Only the uneven exchanges on 6x4 have gained with ranges apart. A leg on 6x4 is no faster. Columns with land had a lower ratio and took longer in each pair: 300, 200 and 171 ms for 162, 169 and 159. That was the host. On a quiet one, in ten runs each in turn, they took 159 to 162 ms at 1345ff66 and 159 to 163 at 73dd8bbe.
 There the leg with land took 547, 509, 502, 512 and 505 ms, for 549, 600, 540, 540 and 537: 6% less by the medians.
+
+**`kept` at 1345ff66** ran three times on a quiet host, each with one repeat. All 21 hold by their medians. One run missed the allreduce on 2x16, which had 1.46, 1.22 and 1.68 for a bar of 1.4.
+The allreduce on 4x64 had 1.04, 1.31 and 1.55, where 71ee9c5e had 1.66 to 1.74. The two did not run in turn, so that may be a loss. It was not traced, and the change to crowded ranks' sleep is the first suspect.
