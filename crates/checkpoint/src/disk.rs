@@ -15,8 +15,9 @@
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -87,7 +88,7 @@ impl Disk {
         self.folder(label).with_extension("abandoned")
     }
 
-    /// Makes the run's folder, unless it is there. It is never seen without its record.
+    /// Makes the run's folder, unless it is there. It is closed to other users, and never seen without its record.
     pub fn begin_run(&self, run: u64, record: &Record) -> Result {
         let (folder, unfinished) = (self.run_folder(run), self.0.join(format!("new-{:016x}", draw_id())));
         if exists(&folder)? {
@@ -95,7 +96,8 @@ impl Disk {
         }
         let new_levels = folder.ancestors().take_while(|path| !path.exists()).count();
         let bytes = sealed(postcard::to_allocvec(record).expect("a record is plain data"));
-        fs::create_dir_all(&unfinished)
+        fs::create_dir_all(&self.0)
+            .and_then(|()| DirBuilder::new().mode(0o700).create(&unfinished))
             .and_then(|()| write_new(&unfinished.join(RECORD), &bytes))
             .and_then(|()| sync(&unfinished))
             .and_then(|()| fs::rename(&unfinished, &folder))
@@ -194,7 +196,7 @@ impl Disk {
     /// `None` if they are missing or damaged.
     pub fn read_steps(&self, label: Label, rank: Rank) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
-        open(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
+        open_own(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
         unsealed(&bytes).map(Vec::from)
     }
 
@@ -237,7 +239,7 @@ impl Disk {
     ) -> Result<Image> {
         let path = self.file(label, rank);
         let attempt = || {
-            let mut file = open(&path)?;
+            let mut file = open_own(&path)?;
             let mut slot = find_slot(file.metadata()?.len() as usize)?;
             file.read_exact(&mut slot).map(|()| slot)
         };
@@ -306,13 +308,13 @@ impl Disk {
 
     /// Whether the run's folder has something that Shoal did not put there, such as a copy of a checkpoint.
     fn has_users_files(&self, run: u64) -> Result<bool> {
-        let is_own = |name: &String| {
+        let is_shoals = |name: &String| {
             name == RECORD
                 || name.starts_with(UNFINALIZED)
                 || parse_label(run, name.strip_suffix(".abandoned").unwrap_or(name)).is_some()
         };
         let folder = self.run_folder(run);
-        Ok(!folder.is_symlink() && !list(&folder)?.iter().all(is_own))
+        Ok(!folder.is_symlink() && !list(&folder)?.iter().all(is_shoals))
     }
 
     /// The user's files stay, and so does the record beside them.
@@ -353,13 +355,28 @@ impl Disk {
         fs::remove_file(folder.join(rank.to_string())).and_then(|()| fs::remove_dir(folder)).is_ok()
     }
 
-    /// Finished or not.
+    /// The user's own, finished or not.
     pub fn runs(&self) -> Result<Vec<u64>> {
+        Ok(self.all_runs()?.into_iter().filter(|&run| !self.is_strangers(run)).collect())
+    }
+
+    /// A run of another user's, if there is one.
+    pub fn strangers_run(&self) -> Result<Option<u64>> {
+        Ok(self.all_runs()?.into_iter().find(|&run| self.is_strangers(run)))
+    }
+
+    fn all_runs(&self) -> Result<Vec<u64>> {
         let parse = |name: &String| {
             let digits = name.strip_prefix(RUNNING).or(name.strip_prefix(FINISHED))?;
             u64::from_str_radix(digits, 16).ok().filter(|&run| self.run_folder(run).ends_with(name))
         };
         Ok(list(&self.0)?.iter().filter_map(parse).collect())
+    }
+
+    /// A symbolic link must be the user's too.
+    fn is_strangers(&self, run: u64) -> bool {
+        let folder = self.run_folder(run);
+        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !is_own(it))
     }
 
     /// Those of all the run's folders, whole or not, in ascending order.
@@ -431,6 +448,16 @@ fn exists(path: &Path) -> Result<bool> {
 
 fn open(path: &Path) -> io::Result<File> {
     above_standard(|| File::open(path))
+}
+
+fn is_own(file: &Metadata) -> bool {
+    file.uid() == rustix::process::geteuid().as_raw()
+}
+
+/// For a file whose contents reach the model.
+fn open_own(path: &Path) -> io::Result<File> {
+    let file = open(path)?;
+    if is_own(&file.metadata()?) { Ok(file) } else { Err(io::Error::other("it belongs to another user")) }
 }
 
 fn create_new(path: &Path) -> io::Result<File> {

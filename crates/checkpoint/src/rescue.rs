@@ -15,9 +15,10 @@ use std::time::Instant;
 use shoal::Rank;
 use shoal_os::slot::{self, Tag};
 
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Ledger, Progress, Record};
+use crate::limits::SAVING_BEAT;
 use crate::proof::record_for_disk;
 use crate::run::Run;
 use crate::task::Task;
@@ -36,14 +37,29 @@ pub fn finish_saving() {
     let deadline = Instant::now() + Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
     let await_attempt = || {
         let attempt = ATTEMPT.lock().expect("nothing panics under it").clone();
-        if let Some((task, _)) = attempt {
-            task.wait_until(deadline);
+        while let Some((task, _)) = attempt.as_ref().filter(|it| it.0.is_busy() && Instant::now() < deadline)
+        {
+            shoal::progress::ending::tell_of_saving();
+            task.wait_until(deadline.min(Instant::now() + SAVING_BEAT));
         }
     };
     await_attempt();
     // The disk may have room by now, and a living model may have been in the way.
     start(true).unwrap_or_else(|error| announce(format_args!("{error}")));
     await_attempt();
+}
+
+/// For a keeper of a job that has ended, once all have [done their part](finish_saving).
+pub fn check_saved() -> std::result::Result<(), String> {
+    let check = || -> Result {
+        let Some(Holdings { run, confirmed, .. }) = Holdings::find()? else { return Ok(()) };
+        let saved = run.choose(None)?.0.map_or(0, |label| label.number);
+        if saved < confirmed {
+            fail!(Io, "the last checkpoint, {confirmed}, could not be saved in {}", run.disk.0.display());
+        }
+        Ok(())
+    };
+    check().map_err(|error| error.to_string())
 }
 
 fn start(repeats: bool) -> Result {

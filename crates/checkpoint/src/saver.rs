@@ -430,7 +430,8 @@ impl Saver {
             failed.map_or(Ok(()), |label| run.disk.remove(label))?;
             run.begin(build)?;
             hold(&run);
-            run.tidy(doubt.map_or(saved, |doubt| doubt.saved))
+            let latest = failed.map_or(Ok(None), |label| run.clear_below(label))?.or(saved);
+            run.tidy(doubt.map_or(latest, |doubt| doubt.saved))
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }
@@ -448,8 +449,9 @@ impl Saver {
     /// Waits until no rank has anything more to do on the disk, or a fault comes. If a commit is owed or demanded, `latest` is
     /// written under the label beside it. All ranks call it, with the last commit confirmed.
     fn settle(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>, demand: Demand) -> Result {
-        // A write that fails is not tried again.
-        let mut wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
+        // A write that fails is tried once more, since its tidying may have made room.
+        let wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
+        let mut tries = [wanted; 2].into_iter().flatten();
         let since = Instant::now();
         loop {
             let end_of_turn = Instant::now() + DISK_TURN;
@@ -465,7 +467,7 @@ impl Saver {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
                 }
                 (_, Some((label, image))) => {
-                    if wanted.take().is_some_and(|number| !self.has(number)) {
+                    if tries.next().is_some_and(|number| !self.has(number)) {
                         self.change(|ledger| ledger.is_owed = true)?;
                     }
                     if !self.take_on_if_owed(label)? {

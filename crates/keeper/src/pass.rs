@@ -86,6 +86,10 @@ impl Post {
         if self.signals.pass_on(self.model.as_ref().and_then(Model::pid)) {
             (self.hooks.start_saving)();
         }
+        if self.signals.has_had_last_call {
+            self.kill_model();
+            crate::ending::answer_last_call(self.hooks);
+        }
         if let Err(error) = self.serve(is_link_ready) {
             reason::note(&mut self.finding, error.into());
         }

@@ -39,6 +39,7 @@ pub mod room;
 mod scatter;
 mod scope;
 pub mod segment;
+pub mod sentinel;
 mod sibling;
 pub mod slot;
 pub mod socket;

@@ -128,3 +128,9 @@ pub const HUGE_PAGE_TURN: Duration = Duration::from_millis(5);
 
 /// How many large buffers are remembered, in order to see which come again.
 pub const RECURRING_BUFFERS: usize = 64;
+
+/// A sender that goes through all of a task's processes may come to the sentinel so much later than to the task.
+pub const SIGNAL_LAG: Duration = Duration::from_millis(200);
+
+/// A sentinel that has not answered by then is taken to have missed the signal.
+pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_secs(3);

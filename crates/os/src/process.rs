@@ -261,3 +261,31 @@ pub fn start_time(process: &str) -> Option<std::time::SystemTime> {
     let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
     Some(std::time::SystemTime::now() - uptime.saturating_sub(after_boot))
 }
+
+/// The name of a process, which is named as in `/proc`. A node may hide root's processes, but the parent of Slurm's task is its daemon.
+pub fn name(process: &str) -> String {
+    let is_slurms = || {
+        let task = std::env::var("SLURM_TASK_PID").unwrap_or_default();
+        let own = lineage().map(|it| if it == "self" { std::process::id().to_string() } else { it });
+        own.skip_while(|it| *it != task).nth(1).is_some_and(|daemon| daemon == process)
+    };
+    match fs::read_to_string(format!("/proc/{process}/comm")) {
+        Ok(name) => name.trim().into(),
+        Err(_) if is_slurms() => "slurmstepd".into(),
+        Err(_) => String::new(),
+    }
+}
+
+/// For a child that has been cloned to stand by, and must keep none of its parent's pipes open. It allocates nothing.
+pub(crate) fn close_all_but(kept: &impl std::os::fd::AsRawFd) {
+    let kept = kept.as_raw_fd();
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(0) as i32;
+    for range in [0..kept, kept + 1..i32::MAX].into_iter().filter(|it| !it.is_empty()) {
+        // SAFETY: the caller uses no other descriptor. Linux has the first call since 5.9.
+        unsafe {
+            if libc::syscall(libc::SYS_close_range, range.start, range.end - 1, 0) != 0 {
+                (range.start..range.end.min(limit)).for_each(|it| _ = libc::syscall(libc::SYS_close, it));
+            }
+        }
+    }
+}

@@ -18,8 +18,12 @@ use crate::exit::REQUESTS_TO_END;
 use crate::exit::disguise::__sigaction;
 
 /// Beside the requests to end and the real-time signals.
-const OTHERS: [c_int; 6] =
-    [libc::SIGCHLD, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGPIPE, libc::SIGWINCH];
+const OTHERS: [c_int; 7] =
+    [libc::SIGCHLD, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGURG, libc::SIGPIPE, libc::SIGWINCH];
+
+/// What a launcher sends a keeper in place of SIGKILL. The keeper kills its model, saves its checkpoint, and ends.
+/// Slurm may deliver it to every process of a task, and this one harms no other.
+pub const LAST_CALL: Signal = Signal::CHILD;
 
 /// The pipe to which the handler writes each signal's number and sender.
 static WRITER: AtomicI32 = AtomicI32::new(-1);

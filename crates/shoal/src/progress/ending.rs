@@ -118,6 +118,11 @@ pub fn tell_of_keeping() {
     tell(Status::Keeping);
 }
 
+/// For a keeper that waits for the disk. A launcher of Shoal's does not kill it while it keeps saying so.
+pub fn tell_of_saving() {
+    tell(Status::Saving);
+}
+
 /// For a keeper whose model has started. The times of injected faults count from the first such word.
 pub fn tell_of_models_start() {
     tell(Status::Started);
