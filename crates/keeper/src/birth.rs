@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io;
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use shoal::init::settings::Settings;
+use shoal::init::variables::is_local;
 use shoal::{Communicator, Rank};
 
 use crate::input::Recording;
@@ -18,27 +17,8 @@ use crate::{Error, Result, sharing};
 
 pub type Variables = BTreeMap<OsString, OsString>;
 
-/// The variables that describe a launcher or a host, or lead to the code that a spare was admitted with. It keeps its own.
-/// A name that ends in `*` stands for all that begin so.
-const LOCAL: &str = "PMI_* PMIX_* OMPI_* PRTE_* OPAL_* HYDRA_* MPI_LOCAL* MPIR_CVAR_CH3_* SLURM* SRUN_* FLUX_* PBS_* LSB_* SHOAL_* \
-    SSH_* XDG_* DBUS_* DISPLAY KRB5CCNAME TMPDIR PWD OLDPWD \
-    HOST HOSTNAME HOST_NAME NODE NODENAME NODE_NAME \
-    CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES HIP_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK OMP_PLACES GOMP_CPU_AFFINITY \
-    PATH LD_LIBRARY_PATH LD_PRELOAD PYTHONPATH PYTHONHOME";
-
 /// The variables in which launchers give a process its rank. A model finds its own there, whichever process its keeper is.
 const RANKS: [&str; 3] = ["OMPI_COMM_WORLD_RANK", "PMIX_RANK", "SLURM_PROCID"];
-
-/// Those of `SHOAL_HOST_VARIABLES`.
-static SITES_OWN: LazyLock<Vec<String>> =
-    LazyLock::new(|| Settings::from_env().map(|it| it.host_variables).unwrap_or_default());
-
-fn is_local(name: &OsString) -> bool {
-    LOCAL.split(' ').chain(SITES_OWN.iter().map(String::as_str)).any(|local| match local.strip_suffix('*') {
-        Some(start) => name.as_encoded_bytes().starts_with(start.as_bytes()),
-        None => name == local,
-    })
-}
 
 /// How a rank's variables differ from rank 0's. `None` stands for one that it lacks.
 type Difference = BTreeMap<OsString, Option<OsString>>;

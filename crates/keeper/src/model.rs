@@ -16,7 +16,7 @@ use shoal::link::moves::{self, Plan};
 use shoal::link::page::{self, Welcome, Word};
 use shoal::link::{self, Request, shelf};
 use shoal::progress::ending::abort_status;
-use shoal_os::launch;
+use shoal_os::{launch, warden};
 use shoal_pmi::pmi1::StatusChannel;
 
 use crate::birth::Variables;
@@ -33,6 +33,17 @@ const LAUNCHERS_FILES: [&str; 3] = ["PMI_FD", "SHOAL_HANDOVER", "PMI_SHOAL_STATU
 pub fn withhold_launchers_files() {
     let number = |name| std::env::var(name).ok()?.split(':').next()?.parse().ok().filter(|&it| it > 2);
     LAUNCHERS_FILES.into_iter().filter_map(number).for_each(launch::keep_from_children);
+}
+
+/// From now on nothing that a model starts runs without this keeper's lease, or outlives the keeper.
+pub fn post_warden() -> io::Result<()> {
+    let mark = format!("{}={}:", link::VARIABLE, std::process::id());
+    warden::watch_models(link::lease(), page::word(Word::Model), &mark).map(std::mem::forget)
+}
+
+/// For a job that ends in good order. What the model has left running is then its launcher's business.
+pub fn dismiss_warden() {
+    page::word(Word::Model).store(0, Relaxed);
 }
 
 /// Where the model is, as to the time in which it can be started again.
@@ -97,9 +108,12 @@ impl Model {
             .stdin(input);
         launch::die_with_parent(&mut command);
         signals.relay.start_ignoring(&mut command);
+        let session = Session::new(pmi, comm.size(), comm.job().program().unwrap_or(0))?;
+        let child = command.spawn()?;
+        page::word(Word::Model).store(child.id().into(), Relaxed);
         Ok(Self {
-            session: Session::new(pmi, comm.size(), comm.job().program().unwrap_or(0))?,
-            pid: Pid::from_child(&command.spawn()?),
+            session,
+            pid: Pid::from_child(&child),
             name: format!("rank {} on node {}", comm.rank(), comm.node_name()),
             ending: None,
             link: Some(link),

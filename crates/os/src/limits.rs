@@ -134,3 +134,9 @@ pub const SIGNAL_LAG: Duration = Duration::from_millis(200);
 
 /// A sentinel that has not answered by then is taken to have missed the signal.
 pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_secs(3);
+
+/// A lease that has less left is failing, since a healthy one has over 2 s. A rank that polls at least so often is in a call when it ends.
+pub const FAILING_LEASE: Duration = Duration::from_millis(1500);
+
+/// A rank that was left out and has a thread at its gate ends so much later. Its other threads may be reporting their errors.
+pub const EVICTION_GRACE: Duration = Duration::from_secs(1);

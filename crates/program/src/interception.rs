@@ -2,7 +2,7 @@
 //!
 //! Each loaded object calls an imported function through a slot in its own table. The slot is given the address of a stub,
 //! which asks a [`Handler`] and then jumps on. So nothing of Shoal's is on the stack during the call, the order of linking
-//! does not matter, and a program that has no resilient loop is never touched. A library that is loaded later is reached by
+//! does not matter, and a program that cannot recover is never touched. A library that is loaded later is reached by
 //! way of `dlsym`, which is therefore intercepted too.
 
 use std::arch::naked_asm;

@@ -20,6 +20,10 @@ const BY_HAND: [&str; 7] = [
     "MPIX_Comm_failure_ack",
 ];
 
+pub fn may_recover_by_hand() -> bool {
+    may_call("libmpi", &BY_HAND)
+}
+
 /// Whether a program that has yet to begin is to get a keeper at once.
 pub fn wants_keeper() -> bool {
     let is_wanted = || match shoal_keeper::restarts() {

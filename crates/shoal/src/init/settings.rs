@@ -36,9 +36,9 @@ pub struct Settings {
     pub emulation: Option<RawFd>,
     /// `SHOAL_EXCUSED`
     pub excused: Option<PathBuf>,
-    /// `SHOAL_GATE`. It keeps a rank that recovers by hand from writing after it was left out. It is off since a rank that is cut off
-    /// is owed its error, and one that is held gets none. Turn it on if survivors take over a lost rank's files. See journal/gate.md.
-    pub gate: bool,
+    /// `SHOAL_GATE`. It keeps a rank that recovers by hand from writing after it was left out. Unless it is set, the binding decides.
+    /// Turn it off only if survivors take over no file of a lost rank's, to save 3.5 s of a recovery from silence. See journal/gate.md.
+    pub gate: Option<bool>,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
     /// `SHOAL_HOST_VARIABLES`
@@ -279,9 +279,9 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_GATE",
         takes: "on or off",
-        default: "off",
-        about: "For a program that recovers by hand: a rank that is out of touch with the job is held, and ends if it is left out. An agree, shrink or rebuild then returns only when no such rank can write. The resilient loop and `SHOAL_RESTARTS` always do this. Start-up fails unless every process has the same.",
-        apply: |settings, text| switch(text).map(|on| settings.gate = on),
+        default: "on in an MPI program that has the calls of a recovery by hand",
+        about: "Whether a rank that is out of touch with the job is held outside its calls, until one has given it an error. An agree, shrink or rebuild then returns only when no such rank can write unwarned. A rank under a keeper is always held. Start-up fails unless every process has the same.",
+        apply: |settings, text| switch(text).map(|on| settings.gate = Some(on)),
     },
     Setting {
         name: "SHOAL_HANDOVER",
@@ -498,7 +498,7 @@ impl Default for Settings {
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
             excused: None,
-            gate: false,
+            gate: None,
             handover: None,
             host_variables: Vec::new(),
             join: Join::Off,

@@ -263,6 +263,7 @@ impl Comm {
 
     /// Like [`probe`](Self::probe), without waiting.
     pub fn try_probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Envelope>> {
+        self.runtime.outwait_lapse(|engine| !matches!(engine.probe(self.comm, from, tag), Ok(None)));
         self.runtime.poll(|engine| engine.probe(self.comm, from, tag))
     }
 
@@ -280,6 +281,7 @@ impl Comm {
 
     /// Like [`claim`](Self::claim), without waiting.
     pub fn try_claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Claim>> {
+        self.runtime.outwait_lapse(|engine| !matches!(engine.probe(self.comm, from, tag), Ok(None)));
         self.runtime.poll(|engine| {
             Ok(engine.probe(self.comm, from, tag)?.map(|_| engine.claim(self.comm, from, tag)))
         })

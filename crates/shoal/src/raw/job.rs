@@ -86,6 +86,7 @@ impl Job {
         let key = (settings.join != init::settings::Join::On).then(|| joined.secret.owners_key());
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        runtime.follow_keepers_suspension();
         let speak_as =
             |rank| last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process, rank);
         speak_as(process);
@@ -137,7 +138,7 @@ impl Job {
             runtime.stop();
             std::process::exit(0);
         };
-        if settings.gate {
+        if settings.gate == Some(true) {
             runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
         }
         runtime.stand_still_on_exit();
@@ -159,6 +160,15 @@ impl Job {
             world,
             alone,
         ))
+    }
+
+    /// For a binding whose program recovers by hand, and which tells the [gate](shoal_os::gate) of each call. Gives the process one,
+    /// unless it has that or `SHOAL_GATE` is off.
+    pub fn raise_gate(&self) -> crate::Result<()> {
+        match Settings::from_env().map_err(Error::startup)? {
+            Settings { gate: Some(false), .. } => Ok(()),
+            settings => self.runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup),
+        }
     }
 
     /// This process's number in the job.
@@ -341,6 +351,10 @@ impl Job {
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
     pub fn are_complete(&self, requests: impl Iterator<Item = Request> + Clone) -> bool {
         let mut started = requests.filter_map(|request| request.0);
+        self.runtime.outwait_lapse(|engine| {
+            engine.test(started.clone());
+            started.clone().all(|it| engine.is_complete(it)) || engine.failure_age(started.clone()).is_some()
+        });
         self.runtime.collecting(started.clone()).poll(|engine| {
             let pending = started.find(|&request| !engine.is_complete(request));
             engine.test(pending.into_iter());
@@ -359,7 +373,13 @@ impl Job {
         requests: impl Iterator<Item = (K, Request)> + Clone,
         look: impl FnOnce(&mut RealEngine) -> T,
     ) -> T {
-        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).poll(|engine| {
+        let started = requests.clone().filter_map(|(_, request)| request.0);
+        self.runtime.outwait_lapse(|engine| {
+            engine.test(started.clone());
+            requests.clone().next().is_none()
+                || requests.clone().any(|(_, it)| it.0.is_none_or(|it| engine.is_complete(it)))
+        });
+        self.runtime.collecting(started).poll(|engine| {
             engine.test(requests.filter_map(|(_, request)| request.0));
             look(engine)
         })

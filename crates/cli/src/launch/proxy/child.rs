@@ -151,10 +151,10 @@ impl ChildRank {
         // An inner wrapper or a filter may have been stopped with the program, and would never end.
         let helpers = self.pid.filter(|_| self.is_reported_stopped).map(family::descendants_of);
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
-        // But a restart's hook was stopped so that it would never write again. It has a group of its own, below its keeper.
+        // But what is below a keeper must never write again.
         if let Some(keeper) = self.keeper().filter(|_| self.is_reported_stopped) {
             let held = family::descendants_of(keeper.pid).into_iter();
-            for member in held.filter(|it| it.is_stopped && it.group != keeper.group) {
+            for member in held.filter(|it| it.is_stopped) {
                 let _ = kill_process(member.pid, Signal::KILL);
             }
         }
