@@ -48,6 +48,13 @@ end_earlier_run() {
 
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
+# A hook tells this job's restart files from older ones by the job's first start, which Slurm forgets at a requeue.
+if [ -n "$SHOAL_BEFORE_RESTART" ] && [ "$SHOAL_JOIN" != on ]; then
+    record=shoal-$SLURM_JOB_ID.start
+    [ "${SLURM_RESTART_COUNT:-0}" != 0 ] && [ -s "$record" ] || { date +%s.%3N > "$record" && sync "$record"; } || exit
+    SHOAL_JOB_START=$(cat "$record") || exit
+    export SHOAL_JOB_START
+fi
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ "$SHOAL_RESUME" = on ] || [ "$SHOAL_RESUME" = finished ] || export SHOAL_RESUME=own
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run

@@ -32,6 +32,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A directory that is restored from a backup which never deletes is refused](backup_that_never_deletes_is_refused.md)
 - [A bad link to a rank in an exit handler was not found](bad-link-to-an-exit-handler.md)
 - [Under Slurm, a bad `-wdir` was blamed on the program](bad-wdir-blamed-the-program.md)
+- [Under PBS and LSF, a rank 0 on another node got an empty input](batch-jobs-input-is-dropped.md)
 - [A buffer of a `block` that began an OpenMP region did not compile](block_in_an_openmp_region_does_not_compile.md)
 - [Blocked ports held up the dials behind them](blocked-ports.md)
 - [A blocking Fortran call ran over the copy of a section that was too short](blocking_call_overruns_its_copy.md)
@@ -67,6 +68,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With `FC=mpifort`, CMake could not link C++ with Fortran](cmake-with-mpifort-cannot-link-mixed-code.md)
 - [A collective read of a device met a false end of file](collective-read-without-a-size.md)
 - [A transpose of columns hung beside small allreduces](column-transpose-beside-steps.md)
+- [A commit at the top of the loop hid that a rank's record was lost](commit-at-the-top-hid-a-lost-record.md)
 - [A commit wrote out only one of the units of a file](commit-flushes-one-of-two-units-of-a-file.md)
 - [A commit left the text for a pipe in its buffer](commit-leaves-piped-streams-in-their-buffers.md)
 - [A commit did not write out a reopened standard output](commit-leaves-reopened-stdout-in-its-buffer.md)
@@ -106,8 +108,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Deleting failed under `umask 177`](delete-under-a-umask.md)
 - [Deleting needed a free inode](delete-without-inodes.md)
 - [A member that had left could not be acknowledged](departed-members.md)
+- [A rank's departure overtook its report of a mismatch](departure-overtakes-a-mismatch.md)
 - [A member that had left was hidden behind one that computed](deserter-behind-a-late-member.md)
 - [Short buffered sends, a detach and then the receives hung](detach-before-receive-hung.md)
+- [A pause puts off a detour](detour-behind-a-pause.md)
 - [On emulated links, a detour by a respawned process ended the job](detour-by-respawned-rank-breaks-emulated-link.md)
 - [After many respawns, a cut link with a way round failed calls](detour-is-missed-after-many-respawns.md)
 - [The warning of a detour named a node that does not exist](detour-warning-misnames-a-joined-node.md)
@@ -271,6 +275,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Signals killed the ranks, missed them, or were missed](launcher-signals.md)
 - [A launcher hung when all ranks of a job ended at once](launcher_hangs_when_all_ranks_end_at_once.md)
 - [](launcher_of_another_build_loses_survivors.md)
+- [Launches that ran something else than the user meant, with status 0](launches-that-mislead.md)
 - [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](leak-checkers.md)
 - [A rank that was left out appended its stale buffer](left-out-rank-appends-its-stale-buffer.md)
@@ -313,6 +318,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Two living ranks could not exchange messages after a collective had failed for a pause](messages-after-a-pause.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](minloc-zeroes.md)
+- [The hook for MITgcm took a comment for a setting](mitgcm-hook-reads-comments-as-settings.md)
+- [The hook for MITgcm started again from a pickup that the run had overwritten](mitgcm-hook-starts-from-an-overwritten-pickup.md)
+- [The hook for MITgcm restarted from a torn global pickup](mitgcm-hook-takes-a-torn-global-pickup.md)
 - [`mlockall` filled a node's shared memory under a limit on the size of files](mlockall-fills-shared-memory.md)
 - [The shared pointer started again after a folder was moved](moved-folder.md)
 - [A recovery overlooked a stream whose file had been renamed](moved-forcing-file.md)
@@ -344,8 +352,6 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A blocking reduction ran its operation on another thread](operation-on-another-thread.md)
 - [The simulator's oracle counts a revocation that was never made](oracle-counts-an-unmade-revocation.md)
 - [The simulator's oracle misses a relay that comes late](oracle-misses-a-late-relay.md)
-- [A commit at the top of the loop hid that a rank's record was lost](commit-at-the-top-hid-a-lost-record.md)
-- [A rank's departure overtook its report of a mismatch](departure-overtakes-a-mismatch.md)
 - [An ordered write and another thread's shared write got the same bytes](ordered-beside-shared.md)
 - [A request whose peers have all finalized can wait for `SHOAL_DEADLINE`](orphan_waits_for_the_deadline.md)
 - [Other launchers missed a crash](other-launchers-missed-a-crash.md)
@@ -431,6 +437,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - ["NATIVE" was refused](representation-in-capitals.md)
 - [Requests from before the loop defeated every recovery](request-from-before-loop-defeats-recovery.md)
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](requests-ignore-their-handler.md)
+- [After a requeue, the hook restarted the model from another experiment's files](requeued-job-restarts-from-another-experiment.md)
 - [A job that was queued again resumed another job's checkpoint](requeued-job-resumes-another-jobs-checkpoint.md)
 - [After a requeue, the tools saw a node of the job's earlier life](requeued_job_has_a_phantom_node.md)
 - [A job that is queued again runs beside nodes that joined by another script](requeued_job_runs_beside_spares_of_another_script.md)
@@ -682,5 +689,3 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A write that an outage had refused ended in status 0](write-lost-in-an-outage.md)
 - [Some sums of `real(10)` as `real(16)`, or the reverse, cannot be told from right ones](wrong_format_of_16_bytes_goes_unseen.md)
 - [Locks taken hand over hand hung beside `MPI_Win_lock_all`](yielded_lock_hangs_lock_all.md)
-- [A pause puts off a detour](detour-behind-a-pause.md)
-- [Launches that ran something else than the user meant, with status 0](launches-that-mislead.md)

@@ -32,8 +32,8 @@ pub fn restarts() -> Option<u32> {
 /// What all keepers know of the restarts so far.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Tally {
-    /// By this a hook tells the job's restart files from older ones.
-    job_start: SystemTime,
+    /// By this a hook tells the job's restart files from older ones. It counts from 1970.
+    job_start: Duration,
     /// How many starts of the model have ended in a fault.
     pub restarts: u32,
     /// The hook has not succeeded since the last of those.
@@ -42,7 +42,8 @@ pub struct Tally {
 
 impl Default for Tally {
     fn default() -> Self {
-        Self { job_start: SystemTime::now(), restarts: 0, is_hook_due: false }
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self { job_start: SETTINGS.job_start.unwrap_or_else(now), restarts: 0, is_hook_due: false }
     }
 }
 
@@ -65,8 +66,7 @@ impl Tally {
         let is_ranks =
             |name: &[u8]| [&b"PMI_"[..], b"PMIX_", b"SHOAL_"].iter().any(|it| name.starts_with(it));
         variables.retain(|name, _| !is_ranks(name.as_encoded_bytes()));
-        let start = self.job_start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        variables.insert("SHOAL_JOB_START".into(), format!("{:.3}", start.as_secs_f64()).into());
+        variables.insert("SHOAL_JOB_START".into(), format!("{:.3}", self.job_start.as_secs_f64()).into());
         SETTINGS.before_restart.as_deref().map_or(Ok(()), |hook| run(hook, variables))
     }
 }

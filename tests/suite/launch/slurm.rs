@@ -181,6 +181,12 @@ fn a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it()
     assert_eq!(run.value("lines"), "350", "{run}");
 }
 
+#[test]
+fn a_job_that_is_queued_again_keeps_its_first_start_for_its_hook() {
+    let run = case("").run_under_slurm("tests/slurm/requeue-hook.sh examples/slurm/job.sbatch");
+    assert_eq!(run.value("starts"), "3,1", "{run}");
+}
+
 /// Runs the lines of a batch script, which has the program in `$1` and Shoal's commands on its path.
 fn batch(options: &str, lines: &str) -> shoal_tests::Run {
     let script = tempfile::NamedTempFile::new().unwrap();

@@ -125,6 +125,14 @@ fn a_lost_node_ends_a_job_without_spares() {
 }
 
 #[test]
+fn the_hook_is_told_the_start_that_a_requeued_job_was_given() {
+    let site = Site::new();
+    let job = job(&site, "crash").layout("3x2").options("--restarts 1").env("SHOAL_JOB_START", "1234.5");
+    let run = job.env("SHOAL_BEFORE_RESTART", "echo $SHOAL_JOB_START > told; exit 5").run();
+    assert_eq!(fs::read_to_string(site.path("told")).unwrap(), "1234.500\n", "{run}");
+}
+
+#[test]
 fn a_hook_that_fails_ends_the_job() {
     fails("crash", "--restarts 3", "exit 5", "start hook", "has failed (exit status: 5)");
 }

@@ -24,6 +24,8 @@ pub struct Settings {
     pub algorithm: Option<String>,
     /// `SHOAL_BEFORE_RESTART`
     pub before_restart: Option<String>,
+    /// Since 1970.
+    pub job_start: Option<Duration>,
     /// `SHOAL_CHECKPOINT_DIR`
     pub checkpoint_directory: Option<PathBuf>,
     /// `SHOAL_CHECKPOINT_INTERVAL`
@@ -307,9 +309,12 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_JOB_START",
         takes: "seconds since 1970",
-        default: "unknown",
-        about: "Set for the command of `SHOAL_BEFORE_RESTART`, so that it can tell this job's restart files from older ones.",
-        apply: |_, _| Some(()),
+        default: "when the ranks started",
+        about: "Given to the command of `SHOAL_BEFORE_RESTART`, so that it can tell this job's restart files from older ones. job.sbatch sets it, so that it outlasts a requeue.",
+        apply: |settings, text| {
+            settings.job_start = Some(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
+            Some(())
+        },
     },
     Setting {
         name: "SHOAL_JOIN",
@@ -492,6 +497,7 @@ impl Default for Settings {
             addresses: Vec::new(),
             algorithm: None,
             before_restart: None,
+            job_start: None,
             checkpoint_directory: None,
             checkpoint_interval: Duration::from_secs(10 * 60),
             compression: true,
