@@ -37,6 +37,7 @@ const FINISHED: &str = "finished-";
 const RECORD: &str = "job";
 const RUNNING: &str = "run-";
 const UNFINALIZED: &str = "unfinalized-";
+const UNFINISHED: &str = "unfinished-";
 const VOUCHED: &str = "vouched";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
@@ -170,7 +171,7 @@ impl Disk {
     pub fn write(&self, label: Label, image: &Image<impl Bytes>) -> Result {
         let (folder, path) = (self.folder(label), self.file(label, image.header.rank));
         // In a rescue, both holders of an image may write it.
-        let unfinished = folder.join(format!("unfinished-{}-{:016x}", image.header.rank, draw_id()));
+        let unfinished = folder.join(format!("{UNFINISHED}{}-{:016x}", image.header.rank, draw_id()));
         let attempt = || {
             ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
             let mut file = create_new(&unfinished)?;
@@ -228,6 +229,39 @@ impl Disk {
         }
         self.confirm(label, || false)?;
         Ok(fs::remove_file(voucher).is_ok())
+    }
+
+    /// Completes a rescue that was killed as it waited for the disk, if every rank has a file that is whole.
+    pub fn complete_rescue(&self, label: Label) -> Result {
+        let folder = self.folder(label);
+        if !exists(&folder.join(VOUCHED))? || exists(&folder.join(CONFIRMED))? {
+            return Ok(());
+        }
+        let names = list(&folder)?;
+        let rank_of = |name: &str| name.split('-').nth(1)?.parse::<Rank>().ok();
+        let begun = names.iter().filter(|it| it.starts_with("rank-") || it.starts_with(UNFINISHED));
+        if (HashSet::<Rank>::from_iter(begun.filter_map(|it| rank_of(it))).len() as u64) < label.ranks {
+            return Ok(());
+        }
+        for name in names.iter().filter(|it| it.starts_with(UNFINISHED)) {
+            let (Some(rank), path) = (rank_of(name), folder.join(name)) else { continue };
+            let adopt = || {
+                let (mut file, mut bytes) = (open_own(&path)?, Vec::new());
+                file.read_to_end(&mut bytes)?;
+                if Image::open(Arc::new(bytes))
+                    .is_ok_and(|it| (it.header.label, it.header.rank) == (label, rank))
+                {
+                    file.sync_all()?;
+                    // Its writer may still live, and rename it.
+                    fs::hard_link(&path, self.file(label, rank))?;
+                }
+                Ok(())
+            };
+            if !self.has_file(label, rank)? {
+                adopt().map_err(cannot("read", &path))?;
+            }
+        }
+        self.confirm_if_vouched_and_whole(label, 0).map(drop)
     }
 
     /// Reads into a slot of the size that `find_slot` is asked for.

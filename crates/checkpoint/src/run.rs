@@ -52,6 +52,11 @@ fn last_checkpoints(disk: &Disk, runs: &[u64]) -> Result<Vec<(Label, bool)>> {
 pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<(Option<Label>, Vec<u64>)> {
     let (finished, unfinished): (Vec<_>, Vec<_>) =
         disk.runs()?.iter().partition(|&&run| disk.is_finished(run));
+    for &run in &unfinished {
+        for label in disk.labels(run)? {
+            disk.complete_rescue(label).unwrap_or_else(|error| announce(format_args!("{error}")));
+        }
+    }
     let mut found = last_checkpoints(disk, &unfinished)?;
     if found.is_empty() && resume == Resume::Finished {
         found = last_checkpoints(disk, &finished)?;
