@@ -9,6 +9,7 @@
 //!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
 //!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
 //! finished-JOB                             the same folder once all have. It stays until a later job has saved a checkpoint
+//! .removed-USER                            the names of the runs that later jobs have removed
 //! ```
 //!
 //! No name is used twice, and no file is rewritten, though `steps-*` grow. So a rank that wakes after the job has left it out can only add what is true.
@@ -353,12 +354,30 @@ impl Disk {
 
     /// The user's files stay, and so does the record beside them.
     pub fn remove_run(&self, run: u64) -> Result {
-        self.labels(run)?.into_iter().try_for_each(|label| self.remove(label))?;
+        let labels = self.labels(run)?;
+        labels.iter().try_for_each(|&label| self.remove(label))?;
+        if !labels.is_empty() {
+            let (path, line) = (self.removed_runs(), format!("{run:016x}\n"));
+            let file = above_standard(|| File::options().append(true).create(true).open(&path));
+            // A full disk must not keep a run from being removed.
+            let _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
+        }
         if self.has_users_files(run)? {
             return Ok(());
         }
         let folder = self.run_folder(run);
         ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
+    }
+
+    fn removed_runs(&self) -> PathBuf {
+        self.0.join(format!(".removed-{}", rustix::process::geteuid().as_raw()))
+    }
+
+    /// Whether a later job has taken the run's place. A node that the run had left out may wake even then.
+    pub fn was_removed(&self, run: u64) -> bool {
+        let mut names = String::new();
+        let _ = open_own(&self.removed_runs()).and_then(|mut file| file.read_to_string(&mut names));
+        names.contains(&format!("{run:016x}")) && !self.run_folder(run).exists()
     }
 
     /// Keeps the run's checkpoint, but only for a job that asks for a finished one. A run that has none is removed.

@@ -34,13 +34,14 @@ pub fn start_saving() {
 
 /// Returns once this keeper has done its part, or has waited for `SHOAL_DEADLINE`. Others may still be writing.
 pub fn finish_saving() {
-    let deadline = Instant::now() + Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
-    let await_attempt = || {
+    let mut patience = Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
+    // A suspension uses none of the time.
+    let mut await_attempt = || {
         let attempt = ATTEMPT.lock().expect("nothing panics under it").clone();
-        while let Some((task, _)) = attempt.as_ref().filter(|it| it.0.is_busy() && Instant::now() < deadline)
-        {
+        while let Some((task, _)) = attempt.as_ref().filter(|it| it.0.is_busy() && !patience.is_zero()) {
             shoal::progress::ending::tell_of_saving();
-            task.wait_until(deadline.min(Instant::now() + SAVING_BEAT));
+            task.wait_until(Instant::now() + SAVING_BEAT);
+            patience = patience.saturating_sub(SAVING_BEAT);
         }
     };
     await_attempt();
@@ -77,6 +78,8 @@ struct Holdings {
     run: Run,
     rank: Rank,
     build: Option<u64>,
+    /// What the disk has, unless it has come back from an old snapshot.
+    saved: Option<Label>,
     /// The number of the latest checkpoint that this rank knows to be confirmed.
     confirmed: u64,
     /// The images of that checkpoint, and of any that another rank may know to be confirmed, in the order of writing.
@@ -84,12 +87,11 @@ struct Holdings {
 }
 
 impl Holdings {
-    /// `None` if the disk has all that this rank could give it, or if the job has none.
+    /// `None` if this rank holds nothing, or if the job has no disk.
     fn find() -> Result<Option<Self>> {
         let Progress { rank, confirmed, checked, .. } = Record::read(Progress::NAME)?;
         let (ledger, desk): (Ledger, Desk) = (Record::read(Ledger::NAME)?, Record::read(Desk::NAME)?);
-        let wanted = confirmed.max(ledger.saved.map_or(0, |saved| saved.number + 1))
-            ..=checked.min(ledger.ceiling.unwrap_or(u64::MAX));
+        let wanted = confirmed.max(1)..=checked.min(ledger.ceiling.unwrap_or(u64::MAX));
         let mut slots = Vec::new();
         for (_, file) in memory::slots()? {
             slots.extend(
@@ -97,11 +99,17 @@ impl Holdings {
             );
         }
         slots.sort_by_key(|&([number, owner], _)| (number, owner != rank as u64, owner));
-        let holdings = Self { run: desk.run(&ledger), rank, build: ledger.build, confirmed, slots };
+        let holdings =
+            Self { run: desk.run(&ledger), rank, build: ledger.build, saved: ledger.saved, confirmed, slots };
         Ok((ledger.version > 0 && !holdings.slots.is_empty()).then_some(holdings))
     }
 
-    fn write(self) -> Result {
+    fn write(mut self) -> Result {
+        let saved = self.saved.filter(|&it| self.run.disk.has(it).unwrap_or(false)).map_or(0, |it| it.number);
+        self.slots.retain(|&([number, _], _)| number > saved);
+        if self.slots.is_empty() || self.run.disk.was_removed(self.run.id) {
+            return Ok(());
+        }
         // The folder is missing only if the disk was full or has been emptied. Writing says so, if it stays missing.
         let _ = self.run.begin(self.build);
         for (tag, file) in &self.slots {

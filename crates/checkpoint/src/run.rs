@@ -27,15 +27,15 @@ fn batch_job() -> Option<String> {
     env::var("SLURM_JOB_ID").ok()
 }
 
-/// Each checkpoint at which one of the `runs` has stopped, and whether that was the same batch job as this.
+/// Each checkpoint at which one of the `runs` has stopped, and whether that was the same batch job as this. Any run may outdate those.
 fn last_checkpoints(disk: &Disk, runs: &[u64]) -> Result<Vec<(Label, bool)>> {
     let (mut found, mut outdated, mut latests) = (BTreeMap::<Label, bool>::new(), Vec::new(), Vec::new());
-    for &run in runs {
+    for run in disk.runs()?.into_iter().filter(|&run| runs.contains(&run) || disk.is_finished(run)) {
         let (latest, record) = (disk.latest(run)?, disk.record(run)?);
         outdated.extend(latest.and(record.clone()).into_iter().flat_map(Record::lineage));
         latests.extend(latest);
         let (origin, theirs) = record.map_or((None, None), |record| (record.origin, record.batch_job));
-        if let Some(label) = latest.or(origin)
+        if let Some(label) = latest.or(origin).filter(|_| runs.contains(&run))
             && disk.has(label)?
         {
             *found.entry(label).or_default() |= theirs.is_some() && theirs == batch_job();
@@ -172,16 +172,25 @@ impl Run {
     /// It spares all that is later, since this rank may have been paused while the job went on.
     pub fn tidy(&self, saved: Option<Label>) -> Result {
         let Self { disk, id, .. } = self;
+        // The disk may have come back from an old snapshot.
+        let saved = saved.filter(|&saved| disk.has(saved).unwrap_or(false));
         for label in disk.labels(*id)? {
             if saved.is_some_and(|saved| label.number < saved.number) || disk.is_abandoned(label)? {
                 disk.remove(label)?;
             }
         }
-        if saved.is_some_and(|saved| saved.run == *id) {
-            self.finished.iter().try_for_each(|&run| disk.remove_run(run))?;
+        let Some(saved) = saved else { return Ok(()) };
+        if saved.run == *id {
+            for &id in &self.finished {
+                // What it has outdated must not outlive it.
+                let origin = disk.record(id)?.and_then(|it| it.origin);
+                Self { id, origin, ..self.clone() }.remove_origin(Disk::remove_run)?;
+                disk.remove_run(id)?;
+            }
         }
         match self.idle_origin() {
-            Some(origin) if saved == Some(origin) => {
+            Some(origin) if saved == origin => {
+                self.remove_ancestors()?;
                 let mut older = disk.labels(origin.run)?.into_iter().filter(|label| *label < origin);
                 older.try_for_each(|label| disk.remove(label))
             }
@@ -211,11 +220,15 @@ impl Run {
     /// `last` is for the origin itself.
     fn remove_origin(&self, last: Removal) -> Result {
         let Some(origin) = self.idle_origin() else { return Ok(()) };
+        self.remove_ancestors()?;
+        self.remove_runs_up_to(origin, last)
+    }
+
+    fn remove_ancestors(&self) -> Result {
         let runs = self.disk.runs()?;
         let mut idle =
             self.ancestors()?.into_iter().filter(|it| runs.contains(&it.run) && !self.disk.is_in_use(it.run));
-        idle.try_for_each(|label| self.remove_runs_up_to(label, Disk::remove_run))?;
-        self.remove_runs_up_to(origin, last)
+        idle.try_for_each(|label| self.remove_runs_up_to(label, Disk::remove_run))
     }
 
     /// Removes the run of `origin`, and those that started from there, unless they have saved a later checkpoint.

@@ -452,8 +452,17 @@ impl Saver {
         // A write that fails is tried once more, since its tidying may have made room.
         let wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
         let mut tries = [wanted; 2].into_iter().flatten();
-        let since = Instant::now();
+        if let Some(saved) = self.ledger.saved.filter(|it| Some(it.number) == wanted)
+            && first_rank(comm, comm.rank() == 0 && self.disk.has(saved).ok() == Some(false))?.is_some()
+        {
+            // The disk has come back empty, or from an old snapshot.
+            self.change(|ledger| ledger.saved = None)?;
+            self.start_tidying(comm, None);
+        }
+        let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
         loop {
+            // A suspension uses none of the time.
+            waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(10 * DISK_TURN);
             let end_of_turn = Instant::now() + DISK_TURN;
             let counting = self.work.counting.as_ref().filter(|_| self.work.hope.is_none());
             let tasks =
@@ -461,7 +470,7 @@ impl Saver {
             for task in tasks.into_iter().flatten() {
                 task.wait_until(end_of_turn);
             }
-            match (self.review(comm, since.elapsed() >= self.desk.patience && comm.has_timeouts())?, latest) {
+            match (self.review(comm, waited >= self.desk.patience && comm.has_timeouts())?, latest) {
                 (Review { is_idle: false, any_flag: false }, _) => {}
                 (Review { is_idle: false, .. }, _) => {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())

@@ -38,9 +38,9 @@ pub enum Word {
     /// Rank 0's [`OwnUnreadInput`](Self::OwnUnreadInput) at the last commit, which outlives that rank here.
     CommittedUnreadInput = 64,
     /// Until when the keeper's timeouts are suspended, in milliseconds of the monotonic clock.
-    SuspendedUntil = 112,
+    SuspendedUntil = 72,
     /// The latest model's process number, for the keeper's [warden](shoal_os::warden). 0 while what it has started is to be left alone.
-    Model = 120,
+    Model = 80,
 }
 
 /// The model ends because another rank has aborted.
