@@ -56,9 +56,6 @@ pub const MARKED_WORDS: usize = 128 << 10;
 /// What replaces both once the other ranks have been told of an abort. It leaves a second for saving before a launcher kills.
 pub const EXTENDED_WRITER_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// How many of the library's own threads can be told from the program's. A rank has a few.
-pub const LIBRARY_THREADS: usize = 64;
-
 /// A list of loaded objects that is longer than this is taken to be damaged.
 pub const LISTED_OBJECTS: usize = 1 << 16;
 

@@ -733,10 +733,12 @@ impl Control for RealFabric {
         self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
     }
 
-    /// A file's nonblocking calls are made by a thread of the library's.
+    fn is_program_thread(&self) -> bool {
+        shoal_os::process::is_program_thread()
+    }
+
     fn is_sole_caller(&self) -> bool {
         let has_no_threads = || shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1);
-        !shoal_os::process::is_library_thread(rustix::thread::gettid().as_raw_pid())
-            && (self.is_serialized || has_no_threads())
+        self.is_program_thread() && (self.is_serialized || has_no_threads())
     }
 }

@@ -76,6 +76,10 @@ impl<F: Fabric> Engine<F> {
         if deadlock_probes.history != worker.requests.history() || idle_for < DEADLOCK_PROBE_DELAY {
             return false;
         }
+        // While a thread of the library's waits, the program may be computing.
+        if !worker.fabric.is_program_thread() {
+            return false;
+        }
         let is_suspicious = idle_for >= DEADLOCK_SUSPICION && worker.config.timeouts;
         let may_have_orphan = has_several && worker.health.anybody_spent;
         if (is_suspicious || may_have_orphan) && now >= deadlock_probes.next_at {
