@@ -41,6 +41,7 @@ mod limits;
 mod memory;
 mod moves;
 mod partners;
+mod placement;
 mod program;
 mod proof;
 mod rescue;

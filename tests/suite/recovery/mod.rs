@@ -10,6 +10,7 @@ pub mod long {
     mod mishaps;
     mod moved_arrays;
     mod moves;
+    mod placement;
     mod proof;
     mod resilient_loop;
     mod restarts;
