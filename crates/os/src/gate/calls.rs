@@ -1,14 +1,14 @@
 //! What the gate knows of each thread: whether it is in a call of the library's, and whether one has given it an error.
 //!
-//! A rank that recovers by hand is owed its errors, also while it is cut off. So its gate *lets calls pass*: a thread is held only as it
-//! leaves a call with success. One that a call has *warned* by an error runs free until the lease is back.
+//! A rank that recovers by hand is owed its errors, also while it is cut off. So its gate *lets calls pass*: a thread is held only outside
+//! them, and even there gets a [leash] if it can. One that a call has *warned* by an error runs free until the lease is back.
 
 use std::ptr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
-use super::{LEASE, OPEN_UNTIL_NS, hold, now};
+use super::{LEASE, OPEN_UNTIL_NS, leash, mask_of, now};
 use crate::limits::FAILING_LEASE;
 
 pub(super) static LETS_CALLS_PASS: AtomicBool = AtomicBool::new(false);
@@ -22,7 +22,9 @@ const IS_WAITING: usize = 2;
 /// Since that wait began, the gate's signal has ended a system call, or has come with a signal of the program's.
 const WAS_CUT_SHORT: usize = 4;
 const HAD_OWN_SIGNAL: usize = 8;
-const FLAGS: usize = 15;
+/// It has made a call, and so may be on its way to the next.
+const HAS_CALLED: usize = 16;
+const FLAGS: usize = 31;
 
 fn word() -> usize {
     // SAFETY: a key that has not been made gives null.
@@ -39,16 +41,59 @@ fn is_warned() -> bool {
     warned_ns != 0 && warned_ns >= OPEN_UNTIL_NS.load(SeqCst)
 }
 
-/// Whether the calling thread may run without a lease.
-pub(super) fn may_pass() -> bool {
-    word() & IS_IN_CALL != 0 || is_warned()
+/// For the start of the gate's handlers.
+pub(super) fn allow_system_calls() {
+    if word() & HAS_CALLED != 0 {
+        leash::slacken();
+    }
+}
+
+/// For their end. It returns once the thread may go on from `context`, and no system call may follow.
+pub(super) fn admit(context: &mut libc::ucontext_t) {
+    let (state, is_free) = (word(), !super::is_closed() || is_warned());
+    if !is_free && state & IS_IN_CALL != 0 {
+        if state & HAS_CALLED != 0 {
+            leash::mute(context);
+        }
+    } else if !is_free && state & HAS_CALLED != 0 && leash::put_on(context) {
+        leash::mute(context);
+        note_interruption(context);
+        if state & IS_WAITING == 0 {
+            leash::tighten();
+        }
+    } else {
+        if !is_free {
+            super::hold();
+        }
+        if state & HAS_CALLED != 0 {
+            leash::release(context);
+        }
+        note_interruption(context);
+    }
+}
+
+/// For a thread that comes back to the program's own code, and may have passed the gate on the way.
+fn come_back() {
+    if super::has_closed() && !is_warned() || word() & HAS_CALLED != 0 && leash::is_muted() {
+        super::poke(rustix::thread::gettid().as_raw_pid());
+    }
 }
 
 /// For the start of each call.
 #[inline(always)]
 pub fn enter_call() {
     if LETS_CALLS_PASS.load(Relaxed) {
-        change(0, IS_IN_CALL);
+        enter();
+    }
+}
+
+#[inline(never)]
+fn enter() {
+    // Once it is in the call no handler tightens the leash. But one looks at that only for a thread that has touched it.
+    change(0, IS_IN_CALL);
+    leash::slacken();
+    if word() & HAS_CALLED == 0 {
+        change(0, HAS_CALLED);
     }
 }
 
@@ -66,9 +111,7 @@ fn leave(warns: bool) {
         change(!FLAGS, now().as_nanos() as usize & !FLAGS);
     }
     change(IS_IN_CALL, 0);
-    if super::has_closed() {
-        hold();
-    }
+    come_back();
 }
 
 /// Whether the calling thread would soon be held if it left its call. One that polls should then stay until it has an answer.
@@ -85,14 +128,17 @@ pub fn is_about_to_close() -> bool {
 #[inline(always)]
 pub fn cuts_short<T>(wait: impl FnOnce() -> T) -> (T, bool) {
     change(WAS_CUT_SHORT | HAD_OWN_SIGNAL, IS_WAITING);
+    allow_system_calls();
     let result = wait();
     let is_cut_short = word() & (WAS_CUT_SHORT | HAD_OWN_SIGNAL) == WAS_CUT_SHORT;
     change(IS_WAITING | WAS_CUT_SHORT, 0);
+    if word() & (HAS_CALLED | IS_IN_CALL) == HAS_CALLED {
+        come_back();
+    }
     (result, is_cut_short)
 }
 
-/// For the gate's handler, as it returns to `context`.
-pub(super) fn note_interruption(context: &libc::ucontext_t) {
+fn note_interruption(context: &mut libc::ucontext_t) {
     #[cfg(target_arch = "x86_64")]
     let result = context.uc_mcontext.gregs[libc::REG_RAX as usize];
     #[cfg(not(target_arch = "x86_64"))]
@@ -104,11 +150,11 @@ pub(super) fn note_interruption(context: &libc::ucontext_t) {
     }
 }
 
-fn is_handler_due(context: &libc::ucontext_t) -> bool {
+fn is_handler_due(context: &mut libc::ucontext_t) -> bool {
     let mut pending = 0u64;
     // SAFETY: the kernel's set of signals is one word.
     unsafe { libc::syscall(libc::SYS_rt_sigpending, &mut pending, size_of::<u64>()) };
-    pending &= !super::blocked_in(context);
+    pending &= !*mask_of(context);
     let is_handled = |signal| super::action_of(signal).handler.is_some_and(|it| it as usize != libc::SIG_IGN);
     (1..=64).any(|it| pending >> (it - 1) & 1 == 1 && !super::SIGNALS.contains(&it) && is_handled(it))
 }

@@ -9,6 +9,7 @@
 //! A rank that recovers by hand is not held [in its calls](calls).
 
 mod calls;
+mod leash;
 
 use std::ffi::{c_int, c_ulong, c_void};
 use std::mem::MaybeUninit;
@@ -107,13 +108,17 @@ pub fn install(
                 _ => end_ns,
             };
             let left = Duration::from_nanos(due_ns).saturating_sub(now());
-            if due_ns != before_ns && !left.is_zero() {
+            if !left.is_zero() {
                 HAS_FIRED.store(false, SeqCst);
             }
             // No timer may fire while the gate looks open, and no thread be let go while its timer is spent.
             OPEN_UNTIL_NS.fetch_min(due_ns, SeqCst);
             timers.set(due_ns);
             OPEN_UNTIL_NS.store(due_ns, SeqCst);
+            if !left.is_zero() && leash::IS_ANY_MUTED.swap(false, SeqCst) {
+                timers.threads.iter().for_each(|thread| poke(thread.id));
+            }
+            HAS_FIRED.fetch_or(is_closed(), SeqCst);
             drop(ready.take());
             let step =
                 if left.is_zero() && HELD_THREADS.load(SeqCst) > 0 { GATE_POLL } else { Duration::ZERO };
@@ -143,7 +148,11 @@ pub(crate) fn is_removed() -> bool {
 
 /// Whether the lease has lapsed, as far as a timer has shown. It reads no clock.
 fn has_closed() -> bool {
-    HAS_FIRED.load(SeqCst) && PROCESS.load(SeqCst) == std::process::id()
+    HAS_FIRED.load(SeqCst) && !is_removed()
+}
+
+fn is_own_process() -> bool {
+    PROCESS.load(SeqCst) == std::process::id()
 }
 
 /// The gate never holds the calling thread, which must be the library's, and neither be cancelled nor have glibc set its whole mask of signals.
@@ -155,7 +164,7 @@ pub fn exempt_this_thread() {
 
 /// What the system call takes. glibc's `sigaction` refuses this signal.
 #[repr(C)]
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Action {
     handler: Option<Handler>,
     flags: c_ulong,
@@ -174,6 +183,21 @@ fn action_of(signal: c_int) -> Action {
     action
 }
 
+fn set_action(signal: c_int, action: &Action) {
+    // SAFETY: each action here keeps glibc's flags and its way back from a handler, or has no handler.
+    unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, action, 0usize, size_of::<u64>()) };
+}
+
+/// Sends a thread the signal of its timer, so that it comes to the gate again.
+fn poke(thread: libc::pid_t) {
+    // SAFETY: zeroes are a valid `siginfo_t`, which the kernel only reads.
+    unsafe {
+        let mut about: libc::siginfo_t = std::mem::zeroed();
+        (about.si_signo, about.si_code) = (SIGSETXID, libc::SI_TIMER);
+        libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), thread, SIGSETXID, &about);
+    }
+}
+
 /// Puts [`hold`] in front of glibc's handlers. The calling thread cannot be cancelled afterwards.
 fn take_signals() {
     const PTHREAD_CANCEL_DISABLE: c_int = 1;
@@ -188,54 +212,54 @@ fn take_signals() {
         // The program's handlers are instructions too.
         let mut action = Action { handler: Some(on_signal), mask: u64::MAX, ..action_of(signal) };
         action.flags |= (libc::SA_RESTART | libc::SA_ONSTACK) as c_ulong;
-        // SAFETY: it keeps glibc's flags and its way back from a handler.
-        unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, &action, 0usize, size_of::<u64>()) };
+        set_action(signal, &action);
     }
 }
 
 /// A cancellation unwinds through this frame, so it must have nothing to drop and nothing that can panic.
 unsafe extern "C" fn on_signal(signal: c_int, about: *mut libc::siginfo_t, context: *mut c_void) {
-    // SAFETY: the arguments are the kernel's.
+    calls::allow_system_calls();
+    // SAFETY: the arguments are the kernel's. The interrupted code gets its `errno` back.
     unsafe {
         if (*about).si_code == libc::SI_TIMER {
-            on_timer(&mut *context.cast());
+            HAS_FIRED.fetch_or(is_closed(), SeqCst);
         } else if let Some([cancel, set_ids]) = GLIBCS_HANDLERS.get() {
             (if signal == SIGCANCEL { cancel } else { set_ids })(signal, about, context);
         }
+        let errno = *libc::__errno_location();
+        come_to_gate(&mut *context.cast());
+        *libc::__errno_location() = errno;
     }
 }
 
 #[inline(never)]
-extern "C" fn on_timer(context: &mut libc::ucontext_t) {
+extern "C" fn come_to_gate(context: &mut libc::ucontext_t) {
     const SPARES: u64 = 1 << (SIGCANCEL - 1);
-    HAS_FIRED.store(true, SeqCst);
-    let is_exempt = blocked_in(context) & SPARES != 0 || calls::LETS_CALLS_PASS.load(SeqCst);
+    let is_exempt = *mask_of(context) & SPARES != 0 || calls::LETS_CALLS_PASS.load(SeqCst);
     if is_exempt && is_library_thread(rustix::thread::gettid().as_raw_pid()) {
-        // SAFETY: as in `blocked_in`.
-        unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() |= SPARES };
-    } else {
-        hold();
-        calls::note_interruption(context);
+        *mask_of(context) |= SPARES;
+    } else if is_own_process() {
+        calls::admit(context);
     }
 }
 
-fn blocked_in(context: &libc::ucontext_t) -> u64 {
+/// The signals that will be blocked once the handler has returned.
+fn mask_of(context: &mut libc::ucontext_t) -> &mut u64 {
     // SAFETY: the kernel's set is the first word of the C library's.
-    unsafe { *(&raw const context.uc_sigmask).cast() }
+    unsafe { &mut *(&raw mut context.uc_sigmask).cast() }
 }
 
+fn is_closed() -> bool {
+    now() >= Duration::from_nanos(OPEN_UNTIL_NS.load(SeqCst)) && !is_removed()
+}
+
+/// For a handler, in which all signals are blocked.
 fn hold() {
-    let is_closed = || now() >= Duration::from_nanos(OPEN_UNTIL_NS.load(SeqCst)) && !is_removed();
-    if is_closed() && !calls::may_pass() {
-        HELD_THREADS.fetch_add(1, SeqCst);
-        // Outside a handler too, none of the program's may run.
-        crate::process::with_signals_blocked(|| {
-            while is_closed() {
-                sleep(GATE_POLL);
-            }
-        });
-        HELD_THREADS.fetch_sub(1, SeqCst);
+    HELD_THREADS.fetch_add(1, SeqCst);
+    while is_closed() {
+        sleep(GATE_POLL);
     }
+    HELD_THREADS.fetch_sub(1, SeqCst);
 }
 
 /// Unlike glibc's, it is no point of cancellation, and leaves `errno` alone.
