@@ -397,6 +397,26 @@ fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
 }
 
 #[test]
+fn a_new_pass_keeps_the_timeouts_suspended() {
+    let site = Site::new();
+    let job = kept(&site, "IDLE=1").start("ready");
+    let await_ranks = |count| job.await_printed("that all are ready", |it| ready(it).len() >= count);
+    await_ranks(3);
+    shoal("suspend-timeouts 20m", &job);
+    kill_process(ready(&job.printed())[0][0], Signal::KILL).unwrap();
+    await_ranks(6);
+    let models = Vec::from_iter(ready(&job.printed())[3..].iter().map(|it| it[0]));
+    // The others then wait for it.
+    kill_process(models[0], Signal::STOP).unwrap();
+    models.iter().for_each(|&pid| kill_process(pid, Signal::USR1).unwrap());
+    std::thread::sleep(Duration::from_secs(9));
+    let printed = job.printed();
+    assert_eq!(printed.matches("going on from").count(), 1, "{printed}");
+    kill_process(models[0], Signal::CONT).unwrap();
+    assert!(job.await_end().0.success());
+}
+
+#[test]
 fn spares_do_not_replace_ranks_that_obey_sigterm_under_another_launcher() {
     let line = format!(
         "SHOAL_SPARES=2 $HYDRA -n 4 {} > log 2>&1 & until grep -qx 'step 3' log; do sleep 0.1; done; kill $!; wait $!; status=$?; cat log; exit $status",

@@ -14,6 +14,7 @@ pub mod long {
     mod proof;
     mod resilient_loop;
     mod restarts;
+    mod resuming;
     mod rollback;
     mod saving;
     mod set_up;

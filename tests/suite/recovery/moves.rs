@@ -126,6 +126,22 @@ fn a_drain_that_cannot_work_is_refused_and_starts_nothing() {
 }
 
 #[test]
+fn a_drain_takes_no_suspended_job_for_one_that_has_left() {
+    let site = Site::new();
+    let job = start(&site, 2, "");
+    job.await_printed("where all ranks are", |printed| (0..6).all(|rank| !starts(printed, rank).is_empty()));
+    let all = Vec::from_iter((0..6).flat_map(|rank| latest(&job, rank).pids));
+    let launcher = [Pid::from_raw(job.pid().cast_signed()).unwrap()];
+    signal(&launcher, Signal::TSTP);
+    let is_stopped = |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    job.await_printed("nothing, being suspended", |_| all.iter().all(is_stopped));
+    let (status, said) = drain(&job, "node1");
+    signal(&launcher, Signal::CONT);
+    assert!(status != 0 && said.contains("does not answer"), "{said}");
+    finish(&site, job);
+}
+
+#[test]
 fn a_drain_does_not_wait_for_keepers_that_are_cut_off() {
     let site = Site::new();
     let job = limping(&site, 4, "").options("--fault cut:node=1@3s").layout("3x2").start("going on from");

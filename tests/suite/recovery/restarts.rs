@@ -182,6 +182,16 @@ fn a_hook_whose_keeper_is_frozen_is_held_and_runs_on_the_spare() {
     outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
 }
 
+/// Nothing of the node runs but the hook, as when that is the first to wake. The keeper wakes once the hook is dead, and so in time.
+#[test]
+fn a_hook_dies_with_its_lease_though_its_warden_is_paused_and_is_begun_again() {
+    let trouble = r#"warden=$(pgrep -P $KEEPER | grep -vx $PPID) || exit
+        until [ $(ps -o pgid= -p $warden) = $warden ]; do sleep 0.05; done; sleep 0.2; kill -STOP $warden $KEEPER
+        setsid sh -c "(while [ -e /proc/$$/exe ]; do sleep 0.05; done; kill -CONT $KEEPER) > /dev/null 2>&1 &"
+        until [ -e start ]; do sleep 0.05; done; echo stale >> events"#;
+    outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
+}
+
 #[test]
 fn a_node_that_is_lost_while_the_hook_runs_costs_neither_a_restart_nor_another_run_of_it() {
     let trouble = "until [ -e killed ]; do sleep 0.05; done";
