@@ -427,11 +427,11 @@ impl Saver {
             return;
         }
         let tidy = move || {
-            failed.map_or(Ok(()), |label| run.disk.remove(label))?;
+            let removed = failed.map_or(Ok(()), |label| run.disk.remove(label));
             run.begin(build)?;
             hold(&run);
             let latest = failed.map_or(Ok(None), |label| run.clear_below(label))?.or(saved);
-            run.tidy(doubt.map_or(latest, |doubt| doubt.saved))
+            run.tidy(doubt.map_or(latest, |doubt| doubt.saved)).and(removed)
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }

@@ -209,8 +209,8 @@ fn a_write_that_fails_clears_away_what_a_rescue_has_outdated() {
     job.await_cue("checkpoint 3 is saved in");
     site.shell("touch onward");
     job.await_cue("has waited at step 40");
-    site.shell("ls saved/*/3-*/confirmed && ! ls saved/*/1-*");
     job.end_with(Signal::KILL);
+    site.shell("[ -e saved/*/3-*/confirmed ] && [ ! -e saved/*/1-* ]");
 }
 
 #[test]
