@@ -150,11 +150,13 @@ def whole_iteration(pickup: Pickup, packages: int) -> int | None:
     return tile.iteration if (len(main) + blank_tiles()) * tile.cells >= tile.cells_of_domain else None
 
 
-def files_of(suffix: str) -> list[Path]:
-    return [*Path().glob(f"pickup*.{glob.escape(suffix)}.*")]
+def files_of(suffix: str, since: float | None = None) -> list[Path]:
+    """The model also reads a file whose name ends in the suffix."""
+    files = [file for end in ("", ".*") for file in Path().glob(f"pickup*.{glob.escape(suffix)}{end}")]
+    return [file for file in files if since is None or file.exists() and file.stat().st_mtime >= since]
 
 
-def all_ranks_have_written(pickup: Pickup, namelist: str) -> bool:
+def all_ranks_have_written(pickup: Pickup, namelist: str, job_start: float) -> bool:
     """With globalFiles each rank writes a part of one file, and rank 0 describes that without waiting for the others.
 
     They are known to have finished only once a later pickup has been begun, since the steps between the two wait for all ranks.
@@ -162,7 +164,7 @@ def all_ranks_have_written(pickup: Pickup, namelist: str) -> bool:
     """
     if is_true(namelist, "useSingleCpuIO") or all("" not in tiles for tiles in pickup.packages.values()):
         return True
-    times = [file.stat().st_mtime_ns for file in files_of(pickup.suffix)]
+    times = [file.stat().st_mtime_ns for file in files_of(pickup.suffix, job_start)]
     latest = max(file.stat().st_mtime_ns for file in Path().glob("pickup*.data") if file.exists())
     return DATA.stat().st_mtime_ns < min(times) and max(times) < latest
 
@@ -176,11 +178,9 @@ def replace(path: Path, write: Callable[[Path], object]) -> None:
     draft.replace(path)
 
 
-def copy_pickup(old: str, new: str, attic: Path) -> None:
+def copy_pickup(files: list[Path], old: str, new: str) -> None:
     """In the order in which the model writes, so that a copy which is cut short counts as torn. It keeps the files' times."""
-    for file in files_of(new):
-        file.rename(attic / file.name)
-    for file in sorted(files_of(old), key=lambda it: (it.suffix == ".meta", it.name.startswith(f"{MAIN}."))):
+    for file in sorted(files, key=lambda it: (it.suffix == ".meta", it.name.startswith(f"{MAIN}."))):
         replace(Path(file.name.replace(old, new)), functools.partial(shutil.copy2, file))
 
 
@@ -265,17 +265,21 @@ def main() -> None:
     iterations = {pickup.suffix: whole_iteration(pickup, packages) or 0 for pickup in pickups}
     # The last steps are taken again even if they were saved, so that the run ends as it would have.
     later = [it for it in pickups if span.first < iterations[it.suffix] < span.last]
-    whole = {iterations[it.suffix]: it.suffix for it in later if all_ranks_have_written(it, namelist)}
+    whole = {iterations[it.suffix]: it.suffix for it in later if all_ranks_have_written(it, namelist, job_start)}
     if not whole:
         chosen_before = {it for it in iterations if iterations[it] == span.first > 0 and not it.startswith("ckpt")}
         check_first_pickup(namelist, job_start, chosen_before)
     attic = put_logs_away()
     if whole:
-        iteration, suffix = max(whole.items())
-        if suffix.startswith("ckpt"):
-            # Each start overwrites ckptA first, even if that is the only whole pickup.
-            suffix = f"{iteration:010}"
-            copy_pickup(whole[iteration], suffix, attic)
+        iteration, written_as = max(whole.items())
+        files = files_of(written_as, job_start)
+        # Each start overwrites ckptA first, even if that is the only whole pickup.
+        suffix = f"{iteration:010}" if written_as.startswith("ckpt") else written_as
+        # The model would prefer an older run's global file to this one's tiles.
+        for older in set(files_of(suffix)) - set(files):
+            older.rename(attic / older.name)
+        if suffix != written_as:
+            copy_pickup(files, written_as, suffix)
         namelist = going_on(namelist, span, iteration, suffix)
         print(f"MITgcm goes on from iteration {iteration}", file=sys.stderr)
     else:

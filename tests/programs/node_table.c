@@ -1,5 +1,6 @@
 /* A resilient model whose nodes each have a table, which their first rank protects. It stops at step STOP.
- * Its argument says what the other ranks do: `omit` the name, give it a `zero` count, or protect a table of their own `late`. */
+ * Its argument says what the other ranks do: `omit` the name, give it a `zero` count, or protect a table of their own `late`.
+ * In that last case the nodes play no part, and the even ranks stand for the first ones. */
 #include "check.h"
 
 static const char *others;
@@ -9,6 +10,8 @@ static int model(void *unused) {
     MPI_Comm node;
     MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
     MPI_Comm_rank(node, &local);
+    MPI_Comm_rank(WORLD, &rank);
+    local = strcmp(others, "late") ? local : rank % 2;
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     if (local == 0 || !strcmp(others, "zero"))
         MPIX_Checkpoint_protect("table", &table, local == 0, MPI_INT);

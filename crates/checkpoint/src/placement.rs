@@ -1,8 +1,8 @@
 //! Noticing that a rank has taken on another's array, because the ranks lie on the nodes in a new way.
 //!
 //! A model may have one rank of each node protect what the node shares. After a recovery or on another layout, that can be a rank
-//! whose image lacks the array. This looks just like an array that is named late, but for two things: the rank has other
-//! neighbours than when it was saved, and another rank's image has the name.
+//! whose image lacks the array. This looks just like an array that is named late, but for three things: the rank has other
+//! neighbours than when it was saved, another rank's image has the name, and it is not a step that has made the array.
 
 use shoal::{Communicator, InPlace, Operation};
 use zerocopy::IntoBytes;
@@ -43,15 +43,18 @@ pub struct Placement {
     pub neighbours: String,
     /// The arrays that have bytes in any rank's image.
     saved_names: Names,
+    /// With `SHOAL_PROOF=off` the model may be meant to differ after a restart.
+    may_differ: bool,
 }
 
 impl Placement {
-    pub fn new(comm: &Communicator) -> Self {
+    pub fn new(comm: &Communicator, may_differ: bool) -> Self {
         let layout = comm.layout();
         let ranks = Vec::from_iter(layout.ranks_on(layout.node_of(comm.rank())).map(|rank| rank as u64));
         Self {
             neighbours: format!("{:x}", checksum(ranks.as_bytes())),
             saved_names: Names([0; FILTER_WORDS]),
+            may_differ,
         }
     }
 
@@ -64,19 +67,24 @@ impl Placement {
     }
 
     /// For an array that this rank's image, whose header is `saved`, lacks.
-    pub fn check_new_array(&self, saved: &Header, name: &str) -> Result {
-        if !self.saved_names.may_have(name) {
+    pub fn check_new_array(
+        &self,
+        saved: &Header,
+        name: &str,
+        is_made_by_a_step: impl FnOnce() -> bool,
+    ) -> Result {
+        let earlier = saved.types.get(NEIGHBOURS);
+        if earlier == Some(&self.neighbours) || !self.saved_names.may_have(name) || is_made_by_a_step() {
             return Ok(());
         }
         let lack = format!("rank {} protects `{name}`, which only other ranks have saved", saved.rank);
-        match saved.types.get(NEIGHBOURS) {
-            Some(earlier) if *earlier == self.neighbours => {}
-            Some(_) => fail!(
+        if earlier.is_some() && !self.may_differ {
+            fail!(
                 Checkpoint,
-                "{lack}, and its node has other ranks than then; resume on the earlier layout, and let no rank's arrays depend on its node"
-            ),
-            None => announce(format_args!("{lack}, and it starts from its first value there")),
+                "{lack}, and its node has other ranks than then; let no rank's arrays depend on its node, or set SHOAL_PROOF=off if this one does not"
+            );
         }
+        announce(format_args!("{lack}, and it starts from its first value there"));
         Ok(())
     }
 }

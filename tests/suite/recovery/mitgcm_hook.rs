@@ -255,3 +255,19 @@ fn its_copy_of_a_rolling_pickup_destroys_no_older_pickup_of_that_number() {
     folder.restart();
     assert_eq!(fs::read(folder.path("restart.1/pickup.0000000030.001.001.data")).unwrap(), [7; 240]);
 }
+
+#[test]
+fn no_global_file_of_an_older_run_stays_beside_the_tiles_that_it_has_chosen() {
+    for suffix in ["ckptA", "0000000030"] {
+        let folder = Folder::new(FROM_0_TO_100).rolling(suffix, 30);
+        for end in ["", ".data", ".meta"] {
+            folder.write(&format!("pickup.{suffix}{end}"), b"older", JOB_START_S - 1);
+        }
+        assert_eq!(folder.restart(), "nIter0=30,nTimeSteps=70,deltaTClock=10.,");
+        assert!(
+            !folder.path("pickup.0000000030").exists() && !folder.path("pickup.0000000030.data").exists()
+        );
+        let older = format!("pickup.{suffix}.data");
+        assert!(folder.path(&older).exists() || folder.path("restart.1").join(older).exists());
+    }
+}

@@ -22,7 +22,9 @@ fn a_rank_that_now_leads_a_node_is_refused_the_table_that_it_never_saved() {
 }
 
 #[test]
-fn on_the_same_layout_a_rank_may_name_late_what_others_have_saved() {
-    let run = resumed_on("2x2", "late");
-    assert!(run.status.success(), "{run}");
+fn on_any_layout_a_step_may_make_an_array_that_others_have_saved() {
+    for layout in ["2x2", "4x1"] {
+        let run = resumed_on(layout, "late");
+        assert!(run.status.success(), "{run}");
+    }
 }
