@@ -92,6 +92,12 @@ fn rank_0_gets_its_whole_input_on_another_node() {
 }
 
 #[test]
+fn a_file_on_standard_input_is_a_file_on_another_node_too() {
+    let rank = "mpiexec -host b sh -c 'test -f /dev/stdin && cat'";
+    prints("pbs_tmrsh", &format!("seq 3 > given && {{ read first; {rank}; }} < given"), "2 3");
+}
+
+#[test]
 fn a_job_on_other_nodes_ends_though_its_input_does_not() {
     prints("pbs_tmrsh", "yes | mpiexec -host b,c head -n 1", "y");
     prints("pbs_tmrsh", "mkfifo silent && mpiexec -host b,c echo done <> silent", "done done");

@@ -103,7 +103,8 @@ fn start(
         .envs(env::vars_os().filter(|it| is_local(&it.0)));
     command.current_dir(&order.directory).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
     if machine == 0 && order.sends_input {
-        command.stdin(Stdio::piped());
+        let file = order.input_file.as_ref().and_then(input::InputFile::open);
+        command.stdin(file.map_or_else(Stdio::piped, Stdio::from));
     }
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);

@@ -92,7 +92,9 @@ pub fn run_on_hosts(
     let machines = hosts.0.iter().map(|host| (host.name.clone(), host.slots)).collect();
     let sends_input = !hosts.0[0].is_this_machine() && console::input_bytes() != Some(0);
     let directory = env::current_dir()?;
-    let folder = leave(&Order { head, directory, environment, options, programs, machines, sends_input })?;
+    let input_file = input::InputFile::of_this_process();
+    let folder =
+        leave(&Order { head, directory, environment, options, programs, machines, sends_input, input_file })?;
 
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;

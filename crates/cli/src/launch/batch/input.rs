@@ -1,21 +1,56 @@
 //! Standard input for a rank 0 that is not on `mpiexec`'s node.
 //!
-//! Its agent asks for one piece at a time. So a rank that does not read holds up neither a signal nor the head.
+//! A file that both nodes see is opened there, since a model may seek in it, and a keeper reads it again after a fault.
+//! For any other input, the agent asks for one piece at a time. So a rank that does not read holds up neither a signal nor the head.
 
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 use std::process::ChildStdin;
 use std::sync::Weak;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
+use std::time::SystemTime;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::Report;
 
 /// A piece fits into a socket's smallest default buffer, so the head never waits to send it to a frozen node.
 const PIECE_BYTES: usize = 8 << 10;
+
+/// A regular file on the head's standard input.
+#[derive(Serialize, Deserialize)]
+pub struct InputFile {
+    path: PathBuf,
+    /// Its length and its time, by which another node knows that it has the same file under that name.
+    stamp: (u64, SystemTime),
+    place: u64,
+}
+
+fn stamp(path: impl AsRef<Path>) -> Option<(u64, SystemTime)> {
+    let facts = fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
+    Some((facts.len(), facts.modified().ok()?))
+}
+
+impl InputFile {
+    pub fn of_this_process() -> Option<Self> {
+        const INPUT: &str = "/proc/self/fd/0";
+        let path = fs::read_link(INPUT).ok().filter(|path| path.to_str().is_some())?;
+        Some(Self { path, stamp: stamp(INPUT)?, place: rustix::fs::tell(io::stdin()).ok()? })
+    }
+
+    /// `None` if this node does not have it.
+    pub fn open(&self) -> Option<File> {
+        // Opening makes NFS look at the file again.
+        let mut file = stamp(&self.path).and_then(|_| File::open(&self.path).ok())?;
+        file.seek(SeekFrom::Start(self.place)).ok()?;
+        (stamp(&self.path)? == self.stamp).then_some(file)
+    }
+}
 
 /// For the head: reads a piece of `input` for each message on the channel that it returns, and gives that to `deliver`.
 pub fn read_on_demand(input: OwnedFd, deliver: impl Fn(io::Result<Vec<u8>>) + Send + 'static) -> Sender<()> {

@@ -45,8 +45,9 @@ struct Order {
     programs: Vec<Program>,
     /// Each machine's name, and its number of processes.
     machines: Vec<(String, usize)>,
-    /// Whether machine 0 is to ask the head for its standard input.
+    /// Whether machine 0 needs the head's standard input, and the file that this is.
     sends_input: bool,
+    input_file: Option<input::InputFile>,
 }
 
 impl Order {
