@@ -6,6 +6,9 @@ use std::time::Duration;
 /// The bug is then likely its own. SIGKILL does not count here, since it comes from outside.
 pub const CRASHES: u32 = 3;
 
+/// The same for crashes that follow a single commit, which may only have saved the restored state again.
+pub const EARLY_CRASHES: u32 = 8;
+
 /// The same for faults of any kind. These are then such that starting again does not mend them.
 pub const FUTILE_PASSES: u32 = 10;
 

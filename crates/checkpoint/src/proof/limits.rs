@@ -5,9 +5,6 @@ use std::time::Duration;
 /// A counter lies within so many bytes of an array's start. An array of no more that varies is taken for a timer.
 pub const SMALL_BYTES: usize = 128;
 
-/// A table of timers may have so many bytes. If a larger array differs between fresh passes, the model is erratic.
-pub const TABLE_BYTES: usize = 4096;
-
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;
 
@@ -16,12 +13,6 @@ pub const MOST_STEPS: u64 = 1 << 17;
 
 /// After so many changes of a counter, a whole step lies between two of them.
 pub const ENOUGH_CHANGES: u64 = 2;
-
-/// A scheme that rotates its time levels writes each at least once in so many steps.
-pub const TIME_LEVELS: u64 = 4;
-
-/// Reals that differ by so many units in the last place, on average, differ only by rounding.
-pub const ROUNDING_ULPS: u64 = 64;
 
 /// A model is refused once so many fresh passes agree with each other, and not with the record.
 pub const AGREEING_PASSES: u32 = 3;

@@ -389,8 +389,8 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_REPLACE_SLOW_NODES",
         takes: "on or off",
-        default: "on",
-        about: "Whether the resilient loop moves the ranks of a node that has turned slow to spares, or only warns. Rank 0's holds for all.",
+        default: "off",
+        about: "Whether the resilient loop starts the model again to move the ranks of a node that has turned slow to spares, or only names the node. Rank 0's holds for all.",
         apply: |settings, text| switch(text).map(|on| settings.replaces_slow_nodes = on),
     },
     Setting {
@@ -511,7 +511,7 @@ impl Default for Settings {
             program: None,
             proving: Proving::On,
             rack: None,
-            replaces_slow_nodes: true,
+            replaces_slow_nodes: false,
             report: None,
             restarts: 0,
             resume: Resume::Off,

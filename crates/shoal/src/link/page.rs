@@ -37,6 +37,8 @@ pub enum Word {
     OwnUnreadInput = 56,
     /// Rank 0's [`OwnUnreadInput`](Self::OwnUnreadInput) at the last commit, which outlives that rank here.
     CommittedUnreadInput = 64,
+    /// See [`note_repeated_commit`](super::note_repeated_commit).
+    RepeatedCommit = 96,
 }
 
 /// The model ends because another rank has aborted.
