@@ -175,6 +175,17 @@ impl Model {
                     let _ = link::send(socket, &(), None);
                     self.pid().into_iter().for_each(|pid| signals.pay(pid));
                 }
+                Request::ReachKeeper => {
+                    input.feeder().map_or(Ok(()), |feeder| feeder.reach_keeper())?;
+                    let _ = link::send(socket, &(), None);
+                }
+                Request::PipedReading => {
+                    let reading = input.feeder().map_or(Ok(None), |feeder| feeder.reading())?;
+                    let _ = link::send(socket, &reading, None);
+                }
+                Request::Objection { is_leaving } => {
+                    drop(link::send(socket, &input.objection(is_leaving), None))
+                }
                 Request::ReadySpares => drop(link::send(socket, &moves::ready_spares(), None)),
                 Request::PlanMove(plan) => self.plan = Some(plan),
                 Request::SettleMove => self.has_settled_move = true,

@@ -7,13 +7,18 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::SystemTime;
 use std::{env, fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit};
 use shoal_os::arguments;
+use shoal_os::elf::{self, Listing};
 use shoal_os::launch::{start_bound, start_with_file_limit};
 
 use crate::open_files::{OpenFile, borrow, list_regular};
+
+/// The launcher sets it to what it has added to `LD_PRELOAD`, for a keeper that is to take over before Python starts.
+pub const PRELOADED_VARIABLE: &str = "PMI_SHOAL_PRELOADED";
 
 struct Beginning {
     /// The loader's own arguments, if the command was `ld.so ./model`. The executable is then the loader.
@@ -21,6 +26,7 @@ struct Beginning {
     directory: Option<PathBuf>,
     directory_identity: Option<(u64, u64)>,
     file_limit: Rlimit,
+    time: SystemTime,
     input_position: u64,
     /// The other files that were open only for reading, as by `3< input`, and their places.
     inputs: Vec<(OpenFile, u64)>,
@@ -31,6 +37,7 @@ static BEGINNING: LazyLock<Beginning> = LazyLock::new(|| Beginning {
     directory: env::current_dir().ok(),
     directory_identity: identity("."),
     file_limit: getrlimit(Resource::Nofile),
+    time: SystemTime::now(),
     input_position: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
     inputs: list_regular("".as_ref())
         .into_iter()
@@ -61,6 +68,27 @@ pub extern "C" fn note() {
     LazyLock::force(&BEGINNING);
 }
 
+/// Whether the library was loaded before the program began. Otherwise that may already have changed its folder, or read its input.
+pub fn is_known() -> bool {
+    let (mut is_executable, mut is_linked) = (true, false);
+    elf::for_each(Listing::Locked, None, &mut |object| {
+        let has_shoal = object.span().contains(&(is_known as *const () as usize));
+        is_linked |= std::mem::take(&mut is_executable) && (has_shoal || object.needs("libmpi"));
+    });
+    is_linked || is_preloaded()
+}
+
+/// Whether the launcher has loaded the library into this process, and this is the interpreter for which it has.
+pub fn is_preloaded() -> bool {
+    let is_python = |path: PathBuf| path.file_name().is_some_and(|it| it.as_bytes().starts_with(b"python"));
+    env::var_os(PRELOADED_VARIABLE).is_some() && env::current_exe().is_ok_and(is_python)
+}
+
+/// When the library was loaded.
+pub fn time() -> SystemTime {
+    BEGINNING.time
+}
+
 /// Where standard input stood, if that is a file.
 pub fn input_position() -> u64 {
     BEGINNING.input_position
@@ -77,13 +105,21 @@ pub fn rewind_inputs() -> io::Result<()> {
     Ok(())
 }
 
-/// The variables with which the process was started, whatever it has set since.
+/// The variables with which the process was started, whatever it has set since, and without what the launcher has preloaded.
 pub fn environment() -> io::Result<Vec<(OsString, OsString)>> {
     let split = |entry: &[u8]| {
         let (name, value) = entry.split_at(entry.iter().position(|&byte| byte == b'=')?);
         Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
     };
-    Ok(fs::read("/proc/self/environ")?.split(|&byte| byte == 0).filter_map(split).collect())
+    let mut all: Vec<(OsString, OsString)> =
+        fs::read("/proc/self/environ")?.split(|&byte| byte == 0).filter_map(split).collect();
+    let added = all.extract_if(.., |it| it.0 == PRELOADED_VARIABLE).next();
+    if let Some(((_, added), (_, list))) = added.zip(all.iter_mut().find(|it| it.0 == "LD_PRELOAD"))
+        && let Some(rest) = list.as_bytes().strip_suffix(added.as_bytes())
+    {
+        *list = OsStr::from_bytes(rest).into();
+    }
+    Ok(all)
 }
 
 /// Runs the same executable, even if its file has been replaced, with the same arguments, directory, limits and processors.

@@ -113,3 +113,6 @@ pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
 
 /// For a list of files that a keeper gives its model. It is half of what Linux allows one variable.
 pub const LISTED_PATHS_BYTES: usize = 64 << 10;
+
+/// So much of a file that a set-up reads is compared between passes. Beyond that, only its size and its time count.
+pub const COMPARED_INPUT_BYTES: u64 = 1 << 20;

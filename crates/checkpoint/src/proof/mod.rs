@@ -38,13 +38,13 @@ pub use self::record::record_for_disk;
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
 use self::set_up::SetUp;
 use self::shake::Shaker;
-use self::verdict::{Verdict, first_of};
+use self::verdict::Verdict;
 pub use self::watch::{is_watching, note_race};
 use crate::checkpoints::Checkpoints;
 use crate::disk::Disk;
 use crate::error::{Error, ErrorKind, Result};
 use crate::image::{Image, Label};
-use crate::{announce, first_rank};
+use crate::{announce, first_of, first_rank};
 
 /// One rank's part in the proof, during one pass.
 pub(crate) struct Proof<'job> {

@@ -30,7 +30,11 @@ pub struct SetUp {
 impl SetUp {
     /// For a pass that starts from `image`.
     pub fn new(image: &Image, suspects: BTreeSet<String>) -> Option<Self> {
-        (!suspects.is_empty()).then(|| Self { image: image.clone(), awaited: suspects, left: BTreeMap::new() })
+        (!suspects.is_empty()).then(|| Self {
+            image: image.clone(),
+            awaited: suspects,
+            left: BTreeMap::new(),
+        })
     }
 
     /// For each call that communicates. If it `has_counted`, a counter has changed.

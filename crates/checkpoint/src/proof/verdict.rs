@@ -10,7 +10,7 @@ use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RAC
 use super::record::{Lessons, Rehearsal};
 use crate::error::{Result, fail};
 use crate::image::checksum;
-use crate::{first_rank, share};
+use crate::{first_of, first_rank};
 
 /// All ranks get the same.
 pub enum Verdict {
@@ -37,14 +37,6 @@ pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
 
 fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
     Vec::from_iter(names.into_iter().map(|name| format!("`{name}`"))).join(", ")
-}
-
-/// Gives all ranks the `value` of the lowest that has one.
-pub fn first_of<T>(comm: &Communicator, value: Option<T>) -> Result<Option<T>>
-where
-    T: serde::Serialize + serde::de::DeserializeOwned,
-{
-    first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
 }
 
 fn key(name: &str) -> u64 {
@@ -167,9 +159,7 @@ pub fn reach(
     let finding = check.finding(&lessons.varying);
     let has_suspects = !finding.suspects.is_empty();
     let is_sure = has_suspects && missing_passes(lessons, is_race) == 0;
-    if let Some(text) =
-        first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))?
-    {
+    if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
     let mut any =
@@ -196,12 +186,7 @@ fn warning(comm: &Communicator, excused: &[String]) -> String {
     )
 }
 
-fn refusal(
-    comm: &Communicator,
-    check: &Check,
-    suspects: &[String],
-    names: &BTreeSet<String>,
-) -> String {
+fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
     let preface = &check.record.preface;
     let damage = match preface.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {

@@ -85,7 +85,8 @@ impl Proof<'_> {
                 if let Some(set_up) = &mut check.set_up {
                     set_up.note_call(self.counters.iter().any(|it| it.changes > 0), &self.arrays, find);
                 }
-                if let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet()) {
+                if let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet())
+                {
                     let arrays = self.arrays.digests(find);
                     check.compare(check.heed_path(pairing, call_path(), &arrays), arrays, find);
                 }

@@ -45,7 +45,7 @@ pub fn drain(Options { node, pid }: &Options) -> Result<u8> {
         End::Kept => (
             1,
             format!(
-                "the job still has ranks on {node}: it has run out of spares, has left its loop, or has given the move up"
+                "the job still has ranks on {node}: it has run out of spares, has left its loop, or has refused the move or given it up, as its output then says"
             ),
         ),
         End::Unheard => (

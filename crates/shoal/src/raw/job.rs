@@ -48,7 +48,11 @@ impl Job {
 
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
-        Self::try_to_join().inspect_err(|error| {
+        if link::welcome().is_some_and(|it| !it.has_late_keeper) {
+            link::reach_keeper();
+        }
+        // The files and processes of start-up are not the program's.
+        shoal_program::files::unwatched(Self::try_to_join).inspect_err(|error| {
             if link::is_kept() {
                 link::fail_start(error.to_string())
             }
