@@ -130,6 +130,7 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
         mpicc -c "$PROJECT/../fortran/other_commit.c"
         mpifort "$PROJECT/../fortran/other_units.f90" other_commit.o -o units
         mpifort "$PROJECT/../fortran/other_copies.f90" -o copies
+        mpifort "$PROJECT/../fortran/other_protects.f90" -o protects
         FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
         nm direct | grep -q mpi_allreduce_f08ts_cfi
         test "$(ls cache/shoal | wc -l)" = 1
@@ -149,6 +150,8 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
     assert_eq!(tree.shell("mpiexec -n 1 ./copies"), "passed\n");
     let refusal = tree.shell("if mpiexec -n 1 ./copies expression 2>&1; then exit 1; fi");
     assert!(refusal.contains("MPI_Isend: its buffer has been freed"), "{refusal}");
+    let refusal = tree.shell("if mpiexec -n 1 ./protects 2>&1; then exit 1; fi");
+    assert!(refusal.contains("MPIX_Checkpoint_protect: its buffer has been freed"), "{refusal}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn in_shell(line: &str) -> (Option<i32>, String) {
 }
 
 #[track_caller]
-fn assert_prints(line: &str, texts: &[&str]) {
+pub fn assert_prints(line: &str, texts: &[&str]) {
     let (status, printed) = in_shell(line);
     assert!(
         status == Some(0) && texts.iter().all(|text| printed.contains(text)),
@@ -43,7 +43,7 @@ fn assert_prints(line: &str, texts: &[&str]) {
 }
 
 #[track_caller]
-fn assert_refused(line: &str, cause: &str) {
+pub fn assert_refused(line: &str, cause: &str) {
     let (status, printed) = in_shell(line);
     assert!(status == Some(1) && printed.contains(cause), "{line}: {status:?}\n{printed}");
 }

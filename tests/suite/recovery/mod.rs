@@ -5,6 +5,7 @@ pub mod long {
     mod buffers;
     mod checkpoints;
     mod gate;
+    mod given;
     mod joining;
     mod keepers;
     mod mishaps;

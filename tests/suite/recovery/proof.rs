@@ -179,10 +179,53 @@ fn a_checkpoint_of_the_level_before_is_refused_though_every_second_step_matches(
 }
 
 #[test]
-fn neither_a_monitor_nor_a_diagnostic_is_taken_for_forgotten_state() {
+fn a_monitor_is_not_taken_for_forgotten_state() {
     for settings in ["CRASHES=12", "CRASHES=14", "CRASHES=22", "SHOAL_PROOF=rehearse"] {
         c().assert_right(settings, "monitors");
-        c().assert_right(settings, "diagnoses");
+        c().assert_right(settings, "monitors_alike");
+    }
+    c().assert_refused("CRASHES=14", "monitors_alike forgets_speed", "height");
+}
+
+/// Each of these could as well be forgotten state, and all fresh passes agree on it.
+#[test]
+fn no_difference_is_excused_for_its_size_or_its_place() {
+    for (habits, array) in [
+        ("halves_once", "share"),
+        ("clears", "edged"),
+        ("diagnoses", "timers"),
+        ("steady_padding", "buoys"),
+        ("many_timers forgets_on_rank_2", "soil"),
+    ] {
+        c().assert_refused("CRASHES=19", habits, array);
+    }
+    c().assert_warned("many_timers", "many_timers");
+}
+
+#[test]
+fn cells_that_only_the_set_up_has_written_are_no_forgotten_state() {
+    for habits in ["fills_edge", "fills_edge commits_first counts_first", "counts_restarts"] {
+        let run = c().assert_right("CRASHES=19", habits);
+        assert!(!run.stderr.contains("warning: the"), "{run}");
+    }
+    c().assert_refused("CRASHES=19", "fills_edge forgets_speed", "height");
+}
+
+#[test]
+fn commits_at_different_steps_are_not_compared_though_their_count_is_the_same() {
+    let run = c().run("", "commits_when_fresh counts_commits crashes_late");
+    assert!(run.status.success() && run.stderr.contains("going on from checkpoint 3"), "{run}");
+    assert_eq!(run.value("result"), c().run("", "").value("result"));
+}
+
+#[test]
+fn a_commit_of_the_restored_state_is_no_progress() {
+    for (settings, habits, cause) in [
+        ("", "", "3 times with no new checkpoint"),
+        ("", "counts_commits", "times before its second commit"),
+        ("SHOAL_PROOF=off", "", "times before its second commit"),
+    ] {
+        assert_failed(&c().run(settings, &format!("always_crashes commits_first {habits}")), cause);
     }
 }
 
@@ -268,7 +311,7 @@ const WAYS_TO_DISK: [(&str, &str); 2] = [("SHOAL_CHECKPOINT_INTERVAL=1h", ""), (
 #[test]
 fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
     for (settings, habit) in WAYS_TO_DISK {
-        for mistake in ["forgets_position", "forgets_speed commits_first", "leaps"] {
+        for mistake in ["forgets_position", "forgets_speed commits_first", "leaps", "forgets_push"] {
             let habits = format!("{mistake} {habit}");
             let site = c().fail_for_good(&format!("CRASHES=17 {settings}"), &habits);
             assert_failed(&c().resume(&site, &habits), REFUSAL);
@@ -277,7 +320,7 @@ fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
 }
 
 #[test]
-fn a_job_that_resumes_rehearses_as_many_steps_as_the_difference_took() {
+fn a_job_that_resumes_is_held_to_a_difference_that_takes_several_steps() {
     let habits = "forgets_late commits_first";
     let site = c().fail_for_good("CRASHES=20 SHOAL_CHECKPOINT_INTERVAL=1h", habits);
     assert_failed(&c().resume(&site, habits), REFUSAL);
@@ -306,11 +349,18 @@ fn a_job_that_resumes_repeats_no_step_without_a_whole_record_though_it_has_a_tim
 }
 
 #[test]
-fn neither_a_timer_nor_another_input_has_a_job_refused_that_resumes() {
-    for (setting, habits) in [("", "timer waits"), ("RAIN=2", "waits"), ("RAIN=2", "commits_first waits")] {
+fn a_job_that_resumes_may_have_a_timer_but_another_input_only_with_the_proof_off() {
+    let run = c().resume(&c().fail_for_good("CRASHES=17", "timer waits"), "timer waits");
+    assert!(run.status.success() && run.stderr.contains(WARNING), "{run}");
+    assert_eq!(run.value("result"), c().run("", "").value("result"));
+    for habits in ["waits", "commits_first waits"] {
         let site = c().fail_for_good("CRASHES=17", habits);
-        let run = c().run_in(&site, "", &format!("SHOAL_RESUME=on {setting}"), habits);
-        assert!(run.status.success() && run.stderr.contains("to check the recovery from"), "{run}");
+        assert_failed(
+            &c().run_in(&site, "", "SHOAL_RESUME=on RAIN=2", habits),
+            "other inputs or another build",
+        );
+        let run = c().run_in(&site, "", "SHOAL_RESUME=on RAIN=2 SHOAL_PROOF=off", habits);
+        assert!(run.status.success() && run.stderr.contains(" is read from "), "{run}");
     }
 }
 
@@ -365,13 +415,8 @@ fn no_check_repeats_or_loses_what_follows_a_wait() {
 }
 
 #[test]
-fn timers_padding_and_counts_of_restarts_only_cause_a_warning() {
-    for (habit, array) in [
-        ("timer", "seconds"),
-        ("padding", "buoys"),
-        ("steady_padding", "buoys"),
-        ("counts_restarts", "restarts"),
-    ] {
+fn timers_and_padding_that_vary_only_cause_a_warning() {
+    for (habit, array) in [("timer", "seconds"), ("padding", "buoys")] {
         c().assert_warned(habit, array);
     }
     // A clock of seconds may not have moved at all.
