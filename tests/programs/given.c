@@ -9,7 +9,8 @@
  *   depends   it names the file `forcing` to MPIX_Checkpoint_depend_on
  *   retypes   after a fault, the level is protected as a real
  *
- * STOP names a step after whose commit the model returns. After step 25, rank 0 runs the command MEANWHILE, once.
+ * STOP names a step after whose commit the model returns. After step 25, rank 0 once runs the command MEANWHILE,
+ * which kills $model or $keeper.
  * Built with -DBY_HAND=CALL the program also names that call, which can keep its keeper from taking over before `main`. */
 #include <mpi.h>
 #include <stdbool.h>
@@ -69,6 +70,7 @@ static int model(void *unused) {
             snprintf(command, sizeof command, "model=%d keeper=%d; %s", getpid(), getppid(), getenv("MEANWHILE"));
             if (system(command) != 0)
                 return MPI_ERR_OTHER;
+            pause();
         }
     }
     if (rank == 0)

@@ -68,7 +68,7 @@ fn with_restarts_the_launcher_has_a_script_kept_from_its_first_line() {
 fn a_recovery_is_refused_if_the_settings_that_its_set_up_reads_have_changed() {
     let job = format!("{RUN} --spares 1 -- {} settings", model());
     let after = |deed: &str, victim: &str| {
-        format!("echo 1000 > settings; MEANWHILE='{deed}; kill -9 ${victim}; sleep 60' {job}")
+        format!("echo 1000 > settings; MEANWHILE='{deed}; kill -9 ${victim}' {job}")
     };
     for (deed, victim) in
         [("echo 2000 > settings", "model"), ("echo 2000 > settings", "keeper"), ("rm settings", "model")]
@@ -88,7 +88,7 @@ fn so_is_one_whose_file_on_standard_input_has_changed() {
 fn a_spare_for_rank_0_can_seek_in_a_long_file_on_standard_input() {
     let job = |deed: &str| {
         let job = format!("{RUN} --spares 1 -- {} seeks < input", model());
-        format!("seq -f %49999.0f 40 > input; MEANWHILE='{deed} kill -9 $keeper; sleep 60' {job}")
+        format!("seq -f %49999.0f 40 > input; MEANWHILE='{deed} kill -9 $keeper' {job}")
     };
     assert_prints(&job(""), &["going on from", "level 820"]);
     assert_prints(&format!("{}; [ $? != 0 ]", job("rm input;")), &["cannot open the file that was"]);

@@ -204,7 +204,12 @@ fn no_difference_is_excused_for_its_size_or_its_place() {
 
 #[test]
 fn cells_that_only_the_set_up_has_written_are_no_forgotten_state() {
-    for habits in ["fills_edge", "fills_edge commits_first counts_first", "counts_restarts"] {
+    for habits in [
+        "fills_edge",
+        "fills_edge commits_first counts_first",
+        "counts_restarts",
+        "counts_restarts counts_commits commits_first",
+    ] {
         let run = c().assert_right("CRASHES=19", habits);
         assert!(!run.stderr.contains("warning: the"), "{run}");
     }
@@ -222,7 +227,7 @@ fn commits_at_different_steps_are_not_compared_though_their_count_is_the_same() 
 fn a_commit_of_the_restored_state_is_no_progress() {
     for (settings, habits, cause) in [
         ("", "", "3 times with no new checkpoint"),
-        ("", "counts_commits", "times before its second commit"),
+        ("", "counts_commits", "3 times with no new checkpoint"),
         ("SHOAL_PROOF=off", "", "times before its second commit"),
     ] {
         assert_failed(&c().run(settings, &format!("always_crashes commits_first {habits}")), cause);

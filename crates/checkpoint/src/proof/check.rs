@@ -185,7 +185,8 @@ impl Check {
             || (!is_by_count, moment.depth()) >= (!self.is_paired_by_count, self.depth())
         {
             (self.deepest, self.is_paired_by_count) = (Some((place, Look { moment, arrays })), is_by_count);
-            self.undone = self.set_up.as_ref().map(|it| it.undone(find)).unwrap_or_default();
+            let originals = &self.record.preface.originals;
+            self.undone = self.set_up.as_ref().map(|it| it.undone(originals, find)).unwrap_or_default();
         }
     }
 

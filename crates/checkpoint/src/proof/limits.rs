@@ -5,6 +5,9 @@ use std::time::Duration;
 /// A counter lies within so many bytes of an array's start. An array of no more that varies is taken for a timer.
 pub const SMALL_BYTES: usize = 128;
 
+/// A record holds the old values of so many cells of an array that its set-up changes, which is enough for a field's halos.
+pub const ORIGINAL_CELLS: usize = 1 << 18;
+
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;
 

@@ -36,7 +36,7 @@ use self::known::Known;
 use self::limits::{POSTPONEMENTS, REHEARSALS};
 pub use self::record::record_for_disk;
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
-use self::set_up::SetUp;
+use self::set_up::{SetUp, Sign};
 use self::shake::Shaker;
 use self::verdict::Verdict;
 pub use self::watch::{is_watching, note_race};
@@ -72,8 +72,8 @@ pub(crate) struct Proof<'job> {
     number: u64,
     pub arrays: Known,
     counters: Vec<Counter>,
-    /// Only the first commit of a pass can have the state of the checkpoint.
-    may_recommit: bool,
+    /// The checkpoint that is being checked, until the pass's first commit. Only that can have the same state.
+    restored: Option<Image>,
     /// The arrays, as they were committed, that a short rehearsal waits to see changed.
     awaited: BTreeMap<String, Digest>,
     /// How often the rehearsal may yet be put off for them.
@@ -187,7 +187,7 @@ impl<'job> Proof<'job> {
             number: image.map_or(0, Image::number),
             arrays: Known::default(),
             counters: Vec::new(),
-            may_recommit: true,
+            restored: None,
             awaited: BTreeMap::new(),
             postponements: 0,
             is_record_new: false,
@@ -218,7 +218,7 @@ impl<'job> Proof<'job> {
     fn begin_check(&mut self, record: Record, image: &Image, suspects: BTreeSet<String>) -> Result {
         self.lessons.store().map_err(shelf_error)?;
         self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
-        self.counters = record.preface.counters.clone();
+        (self.counters, self.restored) = (record.preface.counters.clone(), Some(image.clone()));
         let check = Check::new(record, known::digests_of(image), SetUp::new(image, suspects));
         self.stage = Stage::Checking(Box::new(check));
         watch::set(true);
@@ -266,12 +266,25 @@ impl<'job> Proof<'job> {
             Stage::Checking(mut check) => {
                 counters::read(&mut self.counters, find);
                 let digests = self.arrays.digests(find);
+                let restored = self.restored.take();
                 let own =
-                    if self.may_recommit { check.stepping(&self.counters, &digests) } else { Stepping::Yes };
+                    if restored.is_some() { check.stepping(&self.counters, &digests) } else { Stepping::Yes };
                 let stepping = self.comm.allreduce_one(own as u8, Operation::Max)?;
-                if [Stepping::No as u8, Stepping::LikelyNot as u8].contains(&stepping) {
+                let has_stepped = ![Stepping::No as u8, Stepping::LikelyNot as u8].contains(&stepping);
+                if let Some(image) = restored.filter(|_| !has_stepped) {
                     link::note_repeated_commit(self.number + 1);
-                    (self.stage, self.may_recommit) = (Stage::Recommitting(check), false);
+                    let changed = check.changed(&digests);
+                    set_up::note_originals(
+                        &mut check.record.preface.originals,
+                        &image,
+                        changed,
+                        &self.arrays,
+                        find,
+                    );
+                    if let Some(set_up) = &mut check.set_up {
+                        set_up.note(Sign::Recommit, &self.arrays, find);
+                    }
+                    self.stage = Stage::Recommitting(check);
                     return Ok(());
                 }
                 link::note_repeated_commit(0);
@@ -315,7 +328,7 @@ impl<'job> Proof<'job> {
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
         // The pass after a move is checked like that after a fault.
         let rehearsal = self.rehearsal.filter(|it| *it != Rehearsal::Move);
-        let preface = Preface { label, origin: label, rehearsal, counters, moved };
+        let preface = Preface { label, origin: label, rehearsal, counters, moved, ..Preface::default() };
         self.records.begin(&preface);
         Ok(())
     }

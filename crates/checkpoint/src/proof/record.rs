@@ -15,6 +15,7 @@ use shoal_program::exit::CallPath;
 use super::counters::Counter;
 use super::digest::Digest;
 use super::limits::ENOUGH_CHANGES;
+use super::set_up::Originals;
 use crate::image::Label;
 
 /// When a rank has looked at its arrays.
@@ -76,6 +77,8 @@ pub struct Preface {
     pub counters: Vec<Counter>,
     /// The arrays that the program has moved between commits. Until it names one again, it may be elsewhere.
     pub moved: BTreeSet<String>,
+    /// What the origin had, where a later commit of that state has not.
+    pub originals: Originals,
 }
 
 /// What a pass has seen after a commit of its own.

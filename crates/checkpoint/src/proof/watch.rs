@@ -11,6 +11,7 @@ use shoal_program::exit::call_path;
 use super::counters::{self, Find};
 use super::limits::{READY_POLL, READY_WAIT};
 use super::record::{Lessons, Moment, Rehearsal};
+use super::set_up::Sign;
 use super::verdict::is_repeat_due;
 use super::{Proof, Stage};
 use crate::error::Result;
@@ -83,7 +84,8 @@ impl Proof<'_> {
             let changed = counters::read(&mut self.counters, find);
             if let Stage::Checking(check) = &mut self.stage {
                 if let Some(set_up) = &mut check.set_up {
-                    set_up.note_call(self.counters.iter().any(|it| it.changes > 0), &self.arrays, find);
+                    let has_counted = self.counters.iter().any(|it| it.changes > 0);
+                    set_up.note(if has_counted { Sign::Count } else { Sign::Call }, &self.arrays, find);
                 }
                 if let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet())
                 {
