@@ -94,6 +94,7 @@
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
+- [restarts-on-request](restarts-on-request.md), [late-keepers](late-keepers.md), [same-input](same-input.md) and [two-excuses](two-excuses.md): a restart never changes the answer unseen. [changed-tests-passes](changed-tests-passes.md) lists what that changed.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.

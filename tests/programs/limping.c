@@ -2,6 +2,7 @@
  * Each rank says where it is whenever it starts. At the end each computes all steps again by itself, and compares.
  *
  *   state=BYTES    how much more it protects
+ *   interval=STEPS a commit comes after so many
  *   forecast=yes   steps take 20 ms and an alltoall, a commit comes after every 250th, and rank 0 prints the time of each
  *   strange=NODE   on that node it computes other bits
  *   forgets=yes    each step needs a count that is not protected
@@ -72,6 +73,8 @@ static int model(void *context) {
     long steps_here = 0;
     struct timespec now;
     char *blocks = *option("forecast=") ? calloc(2 * size, BLOCK_BYTES) : NULL;
+    if (*option("interval="))
+        interval = atoi(option("interval="));
     if (blocks)
         interval = 250, step_us = 20000;
     if (!strcmp(node, option("hostile=")))

@@ -178,6 +178,22 @@ fn a_drained_node_that_freezes_does_not_fail_the_job() {
     drain.wait().unwrap();
 }
 
+/// With its vote, the two nodes that are left in the end would be no majority.
+#[test]
+fn a_drained_node_that_freezes_loses_its_vote() {
+    let site = Site::new();
+    let job = limping(&site, 3, "interval=200").layout("3x1").start(UNDER_WAY);
+    let keeper = latest(&job, 1).pids[1];
+    let mut first_drain = drain_command(&job, "node1").spawn().unwrap();
+    job.await_cue("rank 1 is on node3");
+    signal(&[keeper], Signal::STOP);
+    first_drain.wait().unwrap();
+    assert_eq!(drain(&job, "node3").0, 0, "{}", job.printed());
+    signal(&latest(&job, 2).pids, Signal::STOP);
+    job.await_cue("rank 2 is on node5");
+    finish(&site, job);
+}
+
 #[test]
 fn ranks_go_back_from_a_node_that_computes_other_bits_or_fails() {
     for (words, why) in [
