@@ -1,11 +1,13 @@
 /* usage: given HABIT...    A model of 40 steps, with a commit after every tenth, that adds up what rank 0 is given.
  *
- *   settings  the set-up reads a flood from the file `settings`, and it acts in step 35
+ *   settings  the set-up reads a flood from the file SETTINGS or `settings`, and it acts in step 35
  *   reads     each step reads on in standard input. With `skips`, the set-up first skips the records that are done
  *   seeks     each step seeks to its record of 50,000 bytes there
  *   renames   before the loop, rank 0 moves `result` aside and opens a new one. With `commands`, a command does that
  *   peeks     before the loop, rank 0 reads a number from standard input
  *   enters    the program enters its keeper first
+ *   forks     it forks first, and goes on in the child
+ *   sets      it sets SHOAL_JOIN_DIR itself
  *   depends   it names the file `forcing` to MPIX_Checkpoint_depend_on
  *   retypes   after a fault, the level is protected as a real
  *
@@ -18,6 +20,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static char **habits;
@@ -42,7 +45,7 @@ static int model(void *unused) {
     (void)unused;
     int step = 0, level = first_number, flood = 0;
     if (has("settings") && rank == 0) {
-        FILE *settings = fopen("settings", "r");
+        FILE *settings = fopen(getenv("SETTINGS") ? getenv("SETTINGS") : "settings", "r");
         flood = read_from(settings);
         if (settings)
             fclose(settings);
@@ -80,6 +83,11 @@ static int model(void *unused) {
 
 int main(int argc, char **argv) {
     habits = argv + 1;
+    int status;
+    if (has("forks") && fork() > 0)
+        return wait(&status) > 0 && WIFEXITED(status) ? WEXITSTATUS(status) : 1;
+    if (has("sets"))
+        setenv("SHOAL_JOIN_DIR", "join", 0);
     if (has("enters"))
         MPIX_Enter_keeper();
     MPI_Init(&argc, &argv);

@@ -232,6 +232,12 @@ impl Saver {
         Ok(())
     }
 
+    /// The checkpoint of a recovery that is in doubt, unless the disk had it then. It must stay in memory.
+    pub fn unsaved_recovery(&self) -> Option<u64> {
+        let Doubt { recovery, saved } = self.ledger.doubt?;
+        saved.is_none_or(|it| it.number < recovery).then_some(recovery)
+    }
+
     /// For a job that ends because a proof has failed. No checkpoint from after a doubted recovery may count. All ranks call it.
     pub fn withdraw_doubted(&mut self, comm: &Communicator) -> Result {
         let (Some(Doubt { recovery, .. }), pending, job) =

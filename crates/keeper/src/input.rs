@@ -157,7 +157,7 @@ impl Input {
                 Ok(file.try_clone()?.into())
             }
             Self::File(..) => Err(Error::Final(CHANGED.into())),
-            Self::Fed(feeder) => Ok(feeder.begin_pass()?),
+            Self::Fed(feeder) => Ok(feeder.begin_pass()?.into()),
             Self::Lost(why) => Err(Error::Final(why.to_string())),
         }
     }
@@ -230,7 +230,12 @@ struct Pipe {
 }
 
 impl Feeder {
-    fn begin_pass(&mut self) -> io::Result<Stdio> {
+    /// One that has nothing to give, for this reason.
+    pub fn tripwire(why: &'static str) -> Self {
+        Self { beyond: Beyond::Unknown(why), ..Self::default() }
+    }
+
+    pub fn begin_pass(&mut self) -> io::Result<PipeReader> {
         let (reader, writer) = io::pipe()?;
         fcntl_setpipe_size(&writer, PAGE_BYTES)?;
         let theirs = reader.try_clone()?;
@@ -242,7 +247,7 @@ impl Feeder {
             obstacle: self.is_late.then_some(READ_TOO_EARLY),
             has_tripwire: false,
         });
-        Ok(theirs.into())
+        Ok(theirs)
     }
 
     /// Sees what the real pipe has, and leaves it there.

@@ -22,6 +22,7 @@ use shoal_pmi::pmi1::StatusChannel;
 use crate::birth::Variables;
 use crate::input::Input;
 use crate::limits::STALL;
+use crate::pipes::Pipes;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Session, Stage};
 use crate::signals::Signals;
@@ -156,7 +157,13 @@ impl Model {
     }
 
     /// Acts on what it has said on its link. If that `is_ready` and has nothing, the model has hung up.
-    pub fn listen(&mut self, is_ready: bool, input: &mut Input, signals: &mut Signals) -> crate::Result {
+    pub fn listen(
+        &mut self,
+        is_ready: bool,
+        input: &mut Input,
+        pipes: &Pipes,
+        signals: &mut Signals,
+    ) -> crate::Result {
         let mut has_heard = false;
         while let Some(socket) = &self.link
             && let Some((request, file)) = link::receive(socket)
@@ -184,7 +191,7 @@ impl Model {
                     let _ = link::send(socket, &reading, None);
                 }
                 Request::Objection { is_leaving } => {
-                    drop(link::send(socket, &input.objection(is_leaving), None))
+                    drop(link::send(socket, &input.objection(is_leaving).or(pipes.objection()), None))
                 }
                 Request::ReadySpares => drop(link::send(socket, &moves::ready_spares(), None)),
                 Request::PlanMove(plan) => self.plan = Some(plan),

@@ -18,9 +18,10 @@ use shoal_os::gate;
 use shoal_os::process::thread_with_stack;
 
 use crate::birth::Births;
-use crate::input::{Input, Recording};
+use crate::input::{Feeder, Input, Recording};
 use crate::limits::{ENDING_TIME, SAVING_TIME, STACK_BYTES, STALL_TICK};
 use crate::model::{Model, Phase};
+use crate::pipes::Pipes;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Pairs, Stage};
 use crate::signals::{self, Signals};
@@ -30,6 +31,7 @@ use crate::{Error, Hooks, Result, sharing};
 pub struct Post {
     pub model: Option<Model>,
     pub input: Input,
+    pub pipes: Pipes,
     pub signals: Signals,
     /// What the keeper itself has found wrong in this pass.
     pub finding: Option<Reason>,
@@ -54,7 +56,15 @@ fn ring(bell: &OwnedFd) {
 impl Post {
     pub fn new(input: Input, hooks: Hooks) -> io::Result<Self> {
         let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        Ok(Self { model: None, input, signals: Signals::catch()?, finding: None, hooks, bell })
+        Ok(Self {
+            model: None,
+            input,
+            pipes: Pipes::own(),
+            signals: Signals::catch()?,
+            finding: None,
+            hooks,
+            bell,
+        })
     }
 
     /// Sleeps until something happens, or until `deadline`, and attends to it.
@@ -64,7 +74,8 @@ impl Post {
         let deadline = deadline.into_iter().chain(tick).min();
         let model = self.model.as_ref();
         let is_fed = model.is_some_and(|it| it.ending.is_none()) && self.finding.is_none();
-        let feeding = self.input.feeder().filter(|_| is_fed).and_then(|it| it.interest());
+        let feeders = self.input.feeder().into_iter().chain(&mut self.pipes.tripwire);
+        let feeding = feeders.filter(|_| is_fed).filter_map(|it| Feeder::interest(it));
         let readable = [
             model.and_then(|it| it.link.as_ref().map(AsFd::as_fd)),
             model.and_then(|it| it.session.file()),
@@ -99,8 +110,8 @@ impl Post {
         if model.session.wants_flush {
             model.session.give_receipt(ending::await_output());
         }
-        let fed = self.input.feeder().map_or(Ok(()), |feeder| feeder.feed());
-        model.listen(is_link_ready, &mut self.input, &mut self.signals)?;
+        let fed = self.input.feeder().into_iter().chain(&mut self.pipes.tripwire).try_for_each(Feeder::feed);
+        model.listen(is_link_ready, &mut self.input, &self.pipes, &mut self.signals)?;
         fed
     }
 

@@ -1,8 +1,9 @@
 //! This process as it was when the library was loaded, so that it can start its own program afresh.
 
 use std::ffi::{OsStr, OsString, c_int};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,12 +11,15 @@ use std::sync::LazyLock;
 use std::time::SystemTime;
 use std::{env, fs, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::process::{Resource, Rlimit, getrlimit};
 use shoal_os::arguments;
 use shoal_os::elf::{self, Listing};
 use shoal_os::launch::{start_bound, start_with_file_limit};
 
-use crate::open_files::{OpenFile, borrow, list_regular};
+use crate::open_files::{OpenFile, borrow, check, list_regular};
 
 /// The launcher sets it to what it has added to `LD_PRELOAD`, for a keeper that is to take over before Python starts.
 pub const PRELOADED_VARIABLE: &str = "PMI_SHOAL_PRELOADED";
@@ -103,6 +107,40 @@ pub fn rewind_inputs() -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The descriptors of pipes beside standard input that a child would inherit, and could only read. Those of `make` come in pairs.
+pub fn inherited_pipes() -> Vec<RawFd> {
+    let pipe = |entry: fs::DirEntry| {
+        let descriptor: RawFd = entry.file_name().to_str()?.parse().ok()?;
+        let facts = entry.path().metadata().ok().filter(|it| it.file_type().is_fifo())?;
+        Some((
+            descriptor,
+            facts.ino(),
+            fcntl_getfl(borrow(descriptor)).ok()? & OFlags::RWMODE == OFlags::RDONLY,
+        ))
+    };
+    let pipes =
+        Vec::from_iter(fs::read_dir("/proc/self/fd").into_iter().flatten().flatten().filter_map(pipe));
+    let is_given = |&&(descriptor, inode, _): &&(RawFd, u64, bool)| {
+        let is_alone = pipes
+            .iter()
+            .all(|&(other, same, is_reader)| same != inode || is_reader && other > libc::STDERR_FILENO);
+        is_alone && fcntl_getfd(borrow(descriptor)) == Ok(FdFlags::empty())
+    };
+    pipes.iter().filter(is_given).map(|it| it.0).collect()
+}
+
+/// Whether one of those has something to read, or has had all.
+pub fn is_pipe_in_use(descriptor: RawFd) -> bool {
+    poll(&mut [PollFd::from_borrowed_fd(borrow(descriptor), PollFlags::IN)], Some(&Timespec::default()))
+        == Ok(1)
+}
+
+/// Has children inherit `other` in place of one of those.
+pub fn replace_pipe(descriptor: RawFd, other: BorrowedFd) -> io::Result<()> {
+    // SAFETY: nothing in this process owns an inherited descriptor.
+    check(unsafe { libc::dup2(other.as_raw_fd(), descriptor) } - descriptor)
 }
 
 /// The variables with which the process was started, whatever it has set since, and without what the launcher has preloaded.

@@ -85,6 +85,22 @@ fn so_is_one_whose_file_on_standard_input_has_changed() {
 }
 
 #[test]
+fn so_is_one_that_reads_another_inherited_pipe_again() {
+    let job = |habit| {
+        let rank = format!("bash -c 'exec {} {habit} 7< <(echo 1000)'", model());
+        format!("SETTINGS=/dev/fd/7 MEANWHILE='kill -9 $model' {RUN} -- {rank}")
+    };
+    assert_prints(&format!("! {}", job("settings")), &["a pipe that it has inherited"]);
+    assert_prints(&job(""), &["going on from", "level 0"]);
+}
+
+#[test]
+fn what_a_keeper_cannot_follow_is_refused_at_once() {
+    assert_prints(&format!("! {RUN} --timeout 60 -- {} forks", model()), &["has forked before MPI_Init"]);
+    assert_prints(&format!("! {RUN} -- {} sets", model()), &["has set SHOAL_JOIN_DIR after its keeper"]);
+}
+
+#[test]
 fn a_spare_for_rank_0_can_seek_in_a_long_file_on_standard_input() {
     let job = |deed: &str| {
         let job = format!("{RUN} --spares 1 -- {} seeks < input", model());

@@ -310,6 +310,15 @@ fn a_late_refusal_leaves_the_disk_what_it_had_before_the_recovery() {
     assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{resumed}");
 }
 
+#[test]
+fn a_late_refusal_saves_the_checkpoint_from_which_the_recovery_started() {
+    let site = Site::new();
+    let run = c().run_in(&site, "", "CRASHES=15 SHOAL_CHECKPOINT_INTERVAL=1h", "forgets_speed");
+    assert_failed(&run, "may be wrong");
+    let resumed = c().run_in(&site, "", "SHOAL_RESUME=on SHOAL_PROOF=off", "forgets_speed");
+    assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{run}{resumed}");
+}
+
 /// The keepers put checkpoint 3 on disk as the job fails. Or the models have, and have waited for their records to be there too.
 const WAYS_TO_DISK: [(&str, &str); 2] = [("SHOAL_CHECKPOINT_INTERVAL=1h", ""), ("", "waits")];
 

@@ -111,9 +111,7 @@ impl<'job> Checkpoints<'job> {
         let outcome = self.prove(meet);
         match (&outcome, &mut self.saver) {
             (Ok(()), Some(saver)) => saver.doubt(self.proof.as_ref().and_then(Proof::unproved_recovery))?,
-            (Err(Error::Final(ErrorKind::Checkpoint, _)), Some(saver)) => {
-                saver.withdraw_doubted(&self.comm)?
-            }
+            (Err(Error::Final(ErrorKind::Checkpoint, _)), _) => self.withdraw_doubted()?,
             _ => {}
         }
         outcome

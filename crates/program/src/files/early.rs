@@ -96,6 +96,9 @@ pub(super) fn note(call: &Call) {
         name.resolved(follows).filter(|path| !scratch.contains(path) && may_hold_data(path))
     };
     let path = match call {
+        Call::Open(name, flags) if flags & O_ACCMODE != libc::O_WRONLY && is_pipe(name) => {
+            refuse("reads from a pipe")
+        }
         Call::Open(_, flags) if flags & (O_ACCMODE | O_CREAT | O_TRUNC) == O_RDONLY => None,
         Call::Open(name, flags) => match at_stake(name, true) {
             // The first run would have left it there, had it been output.
@@ -114,6 +117,11 @@ pub(super) fn note(call: &Call) {
     if let Some(path) = path {
         refuse(&format!("changes {}", path.display()))
     }
+}
+
+fn is_pipe(name: &Name) -> bool {
+    let facts = name.absolute(&mut [0; _]).and_then(|path| rustix::fs::stat(path).ok());
+    facts.is_some_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFIFO)
 }
 
 fn keepers_start() -> Option<std::time::SystemTime> {

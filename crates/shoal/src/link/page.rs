@@ -61,12 +61,14 @@ pub struct Welcome {
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.
     pub has_restarts: bool,
-    /// Whether the program had begun when its keeper became one.
+    /// Whether the program had started MPI when its keeper became one.
     pub has_late_keeper: bool,
     /// `SHOAL_SPARES`, as the keeper has found it.
     pub spares: usize,
     /// What it has from the keepers' job.
     pub site: Site,
+    /// Whether any of the program had run when its keeper became one, and so may have given that its settings.
+    pub had_begun: bool,
 }
 
 /// What the keepers have settled in their own start-up, for all passes.

@@ -70,6 +70,12 @@ impl Job {
             (Ok(settings), Some(welcome)) if ![0, welcome.spares].contains(&settings.spares) => {
                 return Err(Error::startup(init::StartupError::LateSpares));
             }
+            (_, Some(welcome))
+                if !welcome.had_begun
+                    && let Some(name) = link::late_setting() =>
+            {
+                return Err(Error::startup(init::StartupError::LateSetting(name)));
+            }
             (settings, Some(welcome)) => settings.map(|it| it.under_keeper(&welcome.site.addresses)),
         };
         let settings = settings.map_err(Error::startup)?;
