@@ -48,7 +48,11 @@ impl Job {
 
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
-        Self::try_to_join().inspect_err(|error| {
+        if link::welcome().is_some_and(|it| !it.has_late_keeper) {
+            link::reach_keeper();
+        }
+        // The files and processes of start-up are not the program's.
+        shoal_program::files::unwatched(Self::try_to_join).inspect_err(|error| {
             if link::is_kept() {
                 link::fail_start(error.to_string())
             }
@@ -65,6 +69,12 @@ impl Job {
             // The processes that it means for spares would work as ranks.
             (Ok(settings), Some(welcome)) if ![0, welcome.spares].contains(&settings.spares) => {
                 return Err(Error::startup(init::StartupError::LateSpares));
+            }
+            (_, Some(welcome))
+                if !welcome.had_begun
+                    && let Some(name) = link::late_setting() =>
+            {
+                return Err(Error::startup(init::StartupError::LateSetting(name)));
             }
             (settings, Some(welcome)) => settings.map(|it| it.under_keeper(&welcome.site.addresses)),
         };
