@@ -688,8 +688,8 @@ impl Transport<Region> for RealFabric {
         self.network.forget_bundle(call);
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.network.note_received(peer, picks);
+    fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool) {
+        self.network.note_received(peer, lane, picks);
     }
 
     #[inline]

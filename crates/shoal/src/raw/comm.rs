@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_engine::{Claim, Group, Guarding, Invocation, Outcome};
-use shoal_os::{Element, Operation};
+use shoal_os::{Element, ExactSum, Operation};
 use shoal_plan::{Call, Collective, Rank};
 use shoal_wire::{CommId, Envelope, Purpose, Signature, Tag};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -195,6 +195,11 @@ impl Comm {
     pub(super) fn add_up_as(&self, signature: Signature, own: u64) -> Result<u64> {
         let mut sum = [own];
         self.reduce_as(signature, Operation::Sum, &mut sum).map(|()| sum[0])
+    }
+
+    /// A collective that adds up the members' sums, each of which becomes the whole.
+    pub fn add_up_exactly(&self, sum: &mut ExactSum) -> Result<()> {
+        self.reduce_as(Purpose::ExactSum.signature(), Operation::Sum, zerocopy::transmute_mut!(sum.words()))
     }
 
     /// Replaces each of `words` by its reduction over all members, as a step in the call with this signature.

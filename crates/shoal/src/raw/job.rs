@@ -403,6 +403,11 @@ impl Job {
         self.runtime.with(|engine| engine.fabric().expect_threads(is_threaded));
     }
 
+    /// Says whether the program may revoke communicators. Some ranks that wait for each other are then no deadlock.
+    pub fn expect_revocations(&self, are_expected: bool) {
+        self.runtime.with(|engine| engine.expect_revocations(are_expected));
+    }
+
     /// Lets a request go on with nobody to take its result. If it fails, so does [`finalize`](Self::finalize).
     pub fn detach(&self, request: Request) {
         if let Some(request) = request.0 {

@@ -324,7 +324,8 @@ impl World {
         if payload_bytes > 0 {
             self.sockets[id].flow.queued_until = leaves_at.saturating_sub(BURST);
         }
-        let at = (leaves_at + self.latency(route.from, route.to)).max(self.sockets[id].latest_at);
+        let latency = self.latency(route.from, route.to) + self.hardware.lane_delays[route.lane as usize];
+        let at = (leaves_at + latency).max(self.sockets[id].latest_at);
         self.sockets[id].latest_at = at;
         if !self.send_packet(
             self.hosts[route.to].node,

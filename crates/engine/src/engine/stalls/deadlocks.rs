@@ -13,6 +13,8 @@
 //! entered, and need ask nobody. An initiator that is in a collective itself asks a process that it keeps waiting in
 //! another, which confirms only if it has not entered the first. A cycle through more collectives is not found.
 //!
+//! Any rank can end a wait by revoking. So in a program that may do that, only a probe which all ranks have joined proves anything.
+//!
 //! A confirmation travels behind all that its author has sent. So whoever was the first to stir after joining
 //! a deadlock probe that succeeds would have been woken by one that had stirred earlier still. There is none.
 
@@ -165,13 +167,24 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    fn warn_of_deadlock(&mut self) {
+    /// Says whether the program may revoke communicators.
+    pub fn expect_revocations(&mut self, are_expected: bool) {
+        self.worker.health.deadlock_probes.expects_revocations = are_expected;
+    }
+
+    /// Whether a rank is left that may revoke, if so many are stuck.
+    fn may_be_revoked_beside(&self, stuck_processes: usize) -> bool {
+        self.worker.health.deadlock_probes.expects_revocations
+            && stuck_processes < self.worker.config.spare_processes().start
+    }
+
+    fn warn_of_deadlock(&mut self, way_out: &str) {
         let worker = &mut self.worker;
         if !std::mem::replace(&mut worker.health.deadlock_probes.has_warned, true) {
             let (me, node) =
                 (worker.config.me, &worker.config.node_names[worker.config.nodes.at(worker.config.me)]);
             worker.async_events.push_back(AsyncEvent::Warning(format!(
-                "rank {me} on node {node} and every rank that it waits for are waiting; that is a deadlock unless another thread calls MPI"
+                "rank {me} on node {node} and every rank that it waits for are waiting; that is a deadlock unless {way_out}"
             )));
         }
     }
@@ -214,6 +227,7 @@ impl<F: Fabric> Engine<F> {
                 // Each process begins with the peers after itself, or all would query the same ones.
                 unasked: peers.range(me..).chain(peers.range(..me)).rev().copied().collect(),
                 is_certain: is_sole_caller,
+                processes: 1,
             });
             if joined.activity != activity {
                 return false;
@@ -231,17 +245,21 @@ impl<F: Fabric> Engine<F> {
             }
             let (parent, is_certain) =
                 (joined.parent.take_if(|_| joined.unconfirmed.is_empty()), joined.is_certain);
-            proof = proof.or((parent == Some(me)).then_some(is_certain));
-            for asker in deadlock_probe.askers.drain(..).chain(parent) {
-                self.worker.send_answer(asker, CommId::JOB, &Answer::Stuck { name, is_certain });
+            proof = proof.or((parent == Some(me)).then_some((is_certain, joined.processes)));
+            let counted = parent.map(|parent| (parent, joined.processes));
+            for (asker, processes) in deadlock_probe.askers.drain(..).map(|asker| (asker, 0)).chain(counted) {
+                self.worker.send_answer(asker, CommId::JOB, &Answer::Stuck { name, is_certain, processes });
             }
             true
         });
         self.worker.health.deadlock_probes.open = open;
         match (proof, impasse.orphan) {
-            (Some(true), None) => return self.worker.config.timeouts,
-            (Some(true), orphan) => self.give_up_if_hopeless(orphan),
-            (Some(false), None) => self.warn_of_deadlock(),
+            (Some((true, processes)), None) if self.may_be_revoked_beside(processes) => {
+                self.warn_of_deadlock("another rank revokes the communicator")
+            }
+            (Some((true, _)), None) => return self.worker.config.timeouts,
+            (Some((true, _)), orphan) => self.give_up_if_hopeless(orphan),
+            (Some((false, _)), None) => self.warn_of_deadlock("another thread calls MPI"),
             _ => {}
         }
         false

@@ -48,6 +48,8 @@ pub(crate) struct Joined {
     pub unasked: Vec<Process>,
     /// Whether neither this process nor any that has confirmed has another thread that might call.
     pub is_certain: bool,
+    /// This process, and those that have confirmed to it as their parent, with theirs.
+    pub processes: usize,
 }
 
 #[derive(Default)]
@@ -63,6 +65,8 @@ pub(crate) struct DeadlockProbes {
     /// The history, if it has been so for [`DEADLOCK_SUSPICION`] and a probe is due.
     pub stale_history: Option<u64>,
     pub has_warned: bool,
+    /// The program may revoke, so any process that is not stuck may yet end a wait.
+    pub expects_revocations: bool,
 }
 
 impl DeadlockProbes {
@@ -104,11 +108,12 @@ impl DeadlockProbes {
         from: Process,
         DeadlockProbeName { initiator, number }: DeadlockProbeName,
         is_certain: bool,
+        processes: usize,
     ) {
         let deadlock_probe =
             self.open.get_mut(&initiator).filter(|deadlock_probe| deadlock_probe.number == number);
         if let Some(joined) = deadlock_probe.and_then(|deadlock_probe| deadlock_probe.joined.as_mut()) {
-            joined.unconfirmed.remove(&from);
+            joined.processes += if joined.unconfirmed.remove(&from) { processes } else { 0 };
             joined.is_certain &= is_certain;
         }
     }

@@ -52,6 +52,11 @@ fn every_promise_holds_for_windows_users_operations_and_rollbacks() {
 }
 
 #[test]
+fn every_promise_holds_while_one_lane_overtakes_the_other() {
+    all_pass(faults::FIRST_WITH_A_LAGGING_LANE, SEEDS / 10);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }

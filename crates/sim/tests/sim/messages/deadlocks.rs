@@ -293,3 +293,22 @@ fn waits_that_a_computing_rank_ends_are_no_deadlock_however_long() {
         assert!(errors.is_empty(), "{errors:?}");
     }
 }
+
+#[test]
+fn in_a_program_that_may_revoke_only_a_wait_of_all_ranks_is_a_deadlock() {
+    let (errors, _) = endings(0, async |caller, [world, _]| {
+        caller.with(|engine| engine.expect_revocations(true));
+        if caller.me() == 2 {
+            caller.compute(60 * SECOND).await;
+            caller.with(|engine| engine.revoke(world));
+            return Ok(());
+        }
+        take(caller, world, 1 - caller.me()).await
+    });
+    assert!(errors.len() == 2 && errors.iter().all(|it| it.contains("revoke")), "{errors:?}");
+    let (errors, first_at) = endings(0, async |caller, [world, _]| {
+        caller.with(|engine| engine.expect_revocations(true));
+        take(caller, world, (caller.me() + 1) % 3).await
+    });
+    assert!(first_at < 30 * SECOND && errors[0].contains("deadlock"), "{errors:?} at {first_at:?}");
+}
