@@ -6,7 +6,7 @@ void mpi_shoal_note_flags(const void *address), mpi_shoal_note_matches_extended(
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
-/* Only the modules that are found without the plug-in have this block. See src/kinds.rs. */
+/* Only the modules that are found without the plug-in have this block, or a link with the flags that mpifort has shown. See src/kinds.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_unknown_flags_[];
 
 static void *pack(void *array) { return mpi_shoal_pack(array); }

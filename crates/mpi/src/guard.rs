@@ -223,6 +223,7 @@ fn raise(
     }
     let code = error.code();
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code }, &mut uncancellable);
+    crate::io::set_errno(error.class());
     code
 }
 

@@ -81,6 +81,22 @@ const CLASSES: [(ErrorKind, c_int); 16] = [
     (ErrorKind::UnsupportedRepresentation, ERR_UNSUPPORTED_DATAREP),
 ];
 
+/// NetCDF reads `errno` after an error of such a class, on every rank.
+pub fn set_errno(class: c_int) {
+    let number = match class {
+        ERR_ACCESS => libc::EACCES,
+        ERR_FILE_EXISTS => libc::EEXIST,
+        ERR_IO => libc::EIO,
+        ERR_NO_SPACE => libc::ENOSPC,
+        ERR_NO_SUCH_FILE => libc::ENOENT,
+        ERR_QUOTA => libc::EDQUOT,
+        ERR_READ_ONLY => libc::EROFS,
+        _ => return,
+    };
+    // SAFETY: it is this thread's own.
+    unsafe { *libc::__errno_location() = number };
+}
+
 impl From<shoal_io::Error> for Error {
     fn from(error: shoal_io::Error) -> Self {
         match error {
