@@ -45,7 +45,8 @@ pub fn type_from_int(integer: c_int) -> Datatype {
     // SAFETY: the names end in a zero, nothing is loaded, and that is the function's type.
     let resolver = || unsafe {
         let bindings = libc::dlopen(c"libmpi_fortran.so.1".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        let function = (!bindings.is_null()).then(|| libc::dlsym(bindings, c"mpi_shoal_resolve_datatype".as_ptr()));
+        let function =
+            (!bindings.is_null()).then(|| libc::dlsym(bindings, c"mpi_shoal_resolve_datatype".as_ptr()));
         std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn(usize) -> usize>>(function?)
     };
     let resolve = PROMOTED.contains(&integer).then(resolver).flatten();

@@ -220,7 +220,9 @@ impl<F: Fabric> VectorColl<F> {
                 self.calls[position].as_ref().map_or(0, |(call, _)| size_of_val(call.counts.offsets()));
             bytes += running_plan.heap_bytes() + WORDS_PER_COUNT * counts_bytes;
             table_bytes += running_plan.table_bytes();
-            if age >= LEAST_VECTOR_PLANS && bytes + table_bytes > VECTOR_PLAN_BYTES || table_bytes > VECTOR_TABLE_BYTES {
+            if age >= LEAST_VECTOR_PLANS && bytes + table_bytes > VECTOR_PLAN_BYTES
+                || table_bytes > VECTOR_TABLE_BYTES
+            {
                 (self.kept[position], self.calls[position]) = (None, None);
             }
         }

@@ -38,7 +38,10 @@ pub fn specific_interfaces() -> String {
              {declaration}{target} :: array(..)\n    integer, optional, intent(out) :: ierror\n  end subroutine\n"
         )
     };
-    format!("#ifndef OLD_STANDARD\ninterface\n{}end interface\n#endif", specifics().map(body).collect::<String>())
+    format!(
+        "#ifndef OLD_STANDARD\ninterface\n{}end interface\n#endif",
+        specifics().map(body).collect::<String>()
+    )
 }
 
 /// In `mpi_f08` it extends the generic that the other form has. In `mpi` it takes that form in.

@@ -112,7 +112,10 @@ impl Body {
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
         if ["Type_create_f90_real", "Type_create_f90_complex"].contains(&procedure.name()) {
-            body.checks += "dialect::refuse_short_reals(read(p), read(r));";
+            body.checks += &format!(
+                "let _call = NamedCall::enter({:?}); dialect::refuse_short_reals(read(p), read(r));",
+                prefixed(procedure.name()) + ": "
+            );
         }
         body.follow_views(procedure);
         body.check_datatypes(procedure);
@@ -413,7 +416,8 @@ fn check_buffers(procedure: &Procedure, datatype: &str) -> String {
         );
     }
     let buffers = || procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype));
-    let listed: String = buffers().map(|Parameter { name, .. }| format!("({name}_is_used, {name}),")).collect();
+    let listed: String =
+        buffers().map(|Parameter { name, .. }| format!("({name}_is_used, {name}),")).collect();
     statements += &format!("default_real::fit(&mut {datatype}_c[0], &[{listed}]);");
     for Parameter { name, .. } in buffers() {
         let count = match procedure.count_of(name).filter(|it| it.kind.shape == Shape::Scalar) {

@@ -45,18 +45,18 @@ static HAS_SEVERAL: AtomicBool = AtomicBool::new(false);
 static SAMPLES: Mutex<Vec<(Element, Vec<u8>)>> = Mutex::new(Vec::new());
 
 /// For each precision and range that C's `float` has, whether the compiler selects that kind, and no shorter one.
-type AreFloats = [[bool; 38]; 7];
-static ARE_FLOATS: OnceLock<AreFloats> = OnceLock::new();
+static ARE_FLOATS: Mutex<[[u8; 38]; 7]> = Mutex::new([[1; _]; _]);
 
 #[unsafe(no_mangle)]
 extern "C" fn mpi_shoal_sample_kinds(are_floats: &[[u8; 38]; 7]) {
-    ARE_FLOATS.get_or_init(|| are_floats.map(|row| row.map(|it| it != 0)));
+    *ARE_FLOATS.lock().expect("nothing panics with it") = *are_floats;
 }
 
 /// For the arguments of `MPI_Type_create_f90_real`, which knows no kind that is shorter than `float`.
 pub fn refuse_short_reals(precision: c_int, range: c_int) {
-    let is_float = || ARE_FLOATS.get()?.get(precision.max(0) as usize)?.get(range.max(0) as usize);
-    if [precision, range] != [c::UNDEFINED; 2] && is_float() == Some(&false) {
+    let are_floats = *ARE_FLOATS.lock().expect("nothing panics with it");
+    let is_float = are_floats.get(precision.max(0) as usize).and_then(|row| row.get(range.max(0) as usize));
+    if [precision, range] != [c::UNDEFINED; 2] && is_float == Some(&0) {
         refuse(
             "this compiler selects reals of under 4 bytes for that precision and range, and MPI has no datatype for those; \
              ask for a precision of 6, for the buffer too",

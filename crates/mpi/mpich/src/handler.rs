@@ -45,7 +45,9 @@ unsafe extern "C" fn note<Object: Value<Ours = Handle>>(object: &Handle, code: &
         c::PMPI_Finalized(&mut is_finalized);
         match STATE.get() {
             // Afterwards a handler's own calls fail too, and only inside the call does Shoal keep that from going on for ever.
-            State::InCall if is_finalized == 0 => STATE.set(State::Noted(Due(tell::<Object>, function, *object, *code))),
+            State::InCall if is_finalized == 0 => {
+                STATE.set(State::Noted(Due(tell::<Object>, function, *object, *code)))
+            }
             _ => tell::<Object>(function, *object, *code),
         }
     }

@@ -112,9 +112,12 @@ fn find_copies_anew(changes: u64) {
 fn blocks_of(path: &CStr) -> Vec<(Name, usize)> {
     // SAFETY: the names end in a zero, and nothing is loaded.
     unsafe {
-        let (object, mut found) = (libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD), Vec::new());
+        let (object, mut found) =
+            (libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD), Vec::new());
         if !object.is_null() {
-            found.extend(blocks().map(|(name, symbol, _)| (name, libc::dlsym(object, symbol.as_ptr()).addr())));
+            found.extend(
+                blocks().map(|(name, symbol, _)| (name, libc::dlsym(object, symbol.as_ptr()).addr())),
+            );
             found.retain(|&(_, address)| address != 0);
             libc::dlclose(object);
         }

@@ -234,7 +234,8 @@ pub fn create_errhandler<H: Handled>(
     let context = crate::adapter::take_context();
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
     // SAFETY: the program gave this function for such arguments.
-    let function = Box::new(move |bits, mut code| unsafe { function(&mut H::from_bits(bits), &mut code, context) });
+    let function =
+        Box::new(move |bits, mut code| unsafe { function(&mut H::from_bits(bits), &mut code, context) });
     let holders = Mutex::new(Holders { program: 1, library: 0 });
     errhandler.set(CUSTOM.insert(Custom { kind: H::KIND, function, holders })?);
     Ok(())

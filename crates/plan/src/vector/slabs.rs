@@ -133,7 +133,8 @@ mod tests {
         for (rest_bytes, count) in (1..60).flat_map(|bytes| (1..=bytes).map(move |count| (bytes, count))) {
             let cuts = Cuts { run: 0, head_bytes: 7, rest_bytes, count, stride: stride(count) };
             let slabs = Slabs::OfOneRun(cuts);
-            let entry = |number| Entry { cuts: 0, number: number as u32, sum_bytes: slabs.at(number).sum_bytes };
+            let entry =
+                |number| Entry { cuts: 0, number: number as u32, sum_bytes: slabs.at(number).sum_bytes };
             let table = Slabs::Table(vec![cuts], (0..count).map(entry).collect());
             let mut covered: Vec<_> = (0..count).flat_map(|slab_index| slabs.at(slab_index).part).collect();
             covered.sort_unstable();

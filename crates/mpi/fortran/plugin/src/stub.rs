@@ -23,7 +23,8 @@ enum Task {
 /// The library checks that again, so a mistake here costs a refusal.
 pub fn mendable(call: &Call, all: &[Call]) -> Vec<usize> {
     let is_contiguous = |it: &Buffer| {
-        let may_have_gaps = it.has_gaps || it.is_pointer || it.is_handed_on || it.is_parts || it.name.is_some();
+        let may_have_gaps =
+            it.has_gaps || it.is_pointer || it.is_handed_on || it.is_parts || it.name.is_some();
         it.rank == 0 || !may_have_gaps && (it.is_whole_allocatable || !it.is_section)
     };
     let suits = |index: usize| {

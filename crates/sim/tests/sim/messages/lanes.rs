@@ -75,7 +75,10 @@ fn a_buffered_send_has_left_once_it_has_been_received() {
                     caller.finish(caller.receive(world, Some(0), Some(0), bytes)).await.unwrap();
                     received.set(step + 1);
                     for _ in 0..2 {
-                        caller.finish(caller.send(world, 0, 1, Vec::new(), SendMode::Standard)).await.unwrap();
+                        caller
+                            .finish(caller.send(world, 0, 1, Vec::new(), SendMode::Standard))
+                            .await
+                            .unwrap();
                     }
                 }
                 caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
