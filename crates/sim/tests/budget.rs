@@ -110,8 +110,7 @@ fn bytes_after_long_uneven_calls(calls: usize) -> usize {
 #[test]
 fn plans_with_tables_of_slabs_do_not_pile_up() {
     let bytes = bytes_after_long_uneven_calls(20).saturating_sub(bytes_after_long_uneven_calls(4));
-    eprintln!("{bytes}");
-    assert!(bytes <= 256 << 10, "16 more calls have left {} KiB", bytes >> 10);
+    assert!(bytes <= 128 << 10, "16 more calls have left {} KiB", bytes >> 10);
 }
 
 /// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again. Then each is weighed.

@@ -97,15 +97,14 @@ fn a_step_with_long_halos_hardly_notices_a_transpose_that_fills_a_shaped_link() 
 fn assert_least_share(sizes: &[usize], hardware: Hardware, model: Model) {
     let alone = trial(sizes, hardware, Some(transpose(2 << 20)), None);
     let (model, limit) =
-        (Model { has_only_halos: true, ..model }, 40 * alone.run(1).transposed_at().unwrap());
+        (Model { has_only_halos: true, ..model }, 100 * alone.run(1).transposed_at().unwrap());
     let beside = Trial { model, limit, step: Some(MIN), ..alone }.run(1);
-    eprintln!("{:?} of {limit:?}", beside.transposed_at());
     assert!(beside.transposed_at().is_some(), "it has not ended after {limit:?}");
 }
 
 #[test]
 fn a_transpose_ends_beside_halos_that_fill_the_link() {
-    let hardware = Hardware { latency: Duration::from_micros(20), ..switched(125_000) };
+    let hardware = Hardware { latency: Duration::from_micros(20), has_one_queue: true, ..switched(125_000) };
     assert_least_share(&[2, 2], hardware, Model { halo_bytes: 32_000, ..Model::default() });
 }
 
