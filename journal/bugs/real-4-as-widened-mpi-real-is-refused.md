@@ -1,0 +1,17 @@
+# `real(4)` as `MPI_REAL` ended a model built with `-fdefault-real-8`
+
+Cases: `single_precision_as_mpi_real_ends_a_model`, `widened_mpi_real_is_no_handle_in_c`.
+
+**Found by** a model that wrote none of the code, testing ocean models.
+
+**How it showed.** FESOM2 ended at its first such call. And `MPI_Type_f2c(MPI_REAL)` gave no datatype.
+
+**Cause.** Under the flag `MPI_REAL` is a handle of its own, which only Fortran resolved, and always to 8 bytes.
+
+**Fix.** A buffer of `real(4)` [narrows it](../../crates/mpi/fortran/src/default_real.rs). A call without a buffer must guess, and takes what the process's buffers have shown, or else 8.
+[An earlier design](probe-counts-wide-reals-twice.md) guessed too, and was wrong in silence. Now a guess and a buffer of the other size, in either order, end the job. C asks the Fortran bindings, and is such a call.
+A flag that keeps 4 bytes was the other option, but FESOM2 must run unchanged.
+
+**Test.** `a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guessed_otherwise`. FESOM2 itself was not built again; we read its uses, which are all of the predefined datatype with a buffer.
+
+**Cost.** A program that gives `MPI_REAL` only to C, and means `real(4)` by it, now gets 8 bytes there, where it got an invalid handle. Nothing shows the library its buffer. Derived datatypes of `MPI_REAL` are still wide, and refuse `real(4)`.
