@@ -22,6 +22,7 @@ use shoal_pmi::pmi1::StatusChannel;
 use crate::birth::Variables;
 use crate::input::Input;
 use crate::limits::STALL;
+use crate::pipes::Pipes;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Session, Stage};
 use crate::signals::Signals;
@@ -170,7 +171,13 @@ impl Model {
     }
 
     /// Acts on what it has said on its link. If that `is_ready` and has nothing, the model has hung up.
-    pub fn listen(&mut self, is_ready: bool, input: &mut Input, signals: &mut Signals) -> crate::Result {
+    pub fn listen(
+        &mut self,
+        is_ready: bool,
+        input: &mut Input,
+        pipes: &Pipes,
+        signals: &mut Signals,
+    ) -> crate::Result {
         let mut has_heard = false;
         while let Some(socket) = &self.link
             && let Some((request, file)) = link::receive(socket)
@@ -188,6 +195,17 @@ impl Model {
                     }
                     let _ = link::send(socket, &(), None);
                     self.pid().into_iter().for_each(|pid| signals.pay(pid));
+                }
+                Request::ReachKeeper => {
+                    input.feeder().map_or(Ok(()), |feeder| feeder.reach_keeper())?;
+                    let _ = link::send(socket, &(), None);
+                }
+                Request::PipedReading => {
+                    let reading = input.feeder().map_or(Ok(None), |feeder| feeder.reading())?;
+                    let _ = link::send(socket, &reading, None);
+                }
+                Request::Objection { is_leaving } => {
+                    drop(link::send(socket, &input.objection(is_leaving).or(pipes.objection()), None))
                 }
                 Request::ReadySpares => drop(link::send(socket, &moves::ready_spares(), None)),
                 Request::PlanMove(plan) => self.plan = Some(plan),

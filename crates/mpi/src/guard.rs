@@ -233,6 +233,7 @@ fn raise(
     let code = error.code();
     gate::leave_call(error.failure().is_some());
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code }, &mut uncancellable);
+    crate::io::set_errno(error.class());
     code
 }
 
