@@ -97,12 +97,14 @@
 - [restarts-on-request](restarts-on-request.md), [late-keepers](late-keepers.md), [same-input](same-input.md) and [two-excuses](two-excuses.md): a restart never changes the answer unseen. [changed-tests-passes](changed-tests-passes.md) lists what that changed.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
+- [gate-by-hand](gate-by-hand.md): calls pass the gate, and wardens hold what a rank has started.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
 - [finding-tests](finding-tests.md): how tests are named and marked, and the builds for contributors.
 - [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
 - [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
+- [saving-keepers](saving-keepers.md): a last call in place of SIGKILL, and signals under each of Slurm's trackers.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.

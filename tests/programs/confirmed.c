@@ -2,7 +2,8 @@
  *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit, and each rank
  *           gives its own and its keeper's process id; "return" ends the loop;
  *           "sync" has the last commit written, and then idles; "abort" aborts;
- *           "wait" says "ready", goes on once there is a file `onward`, and idles at step 40
+ *           "wait" says "ready", goes on once there is a file `onward`, and idles at step 40;
+ *           "signal" has its keeper asked to end, syncs with no look at the result, and ends the loop
  */
 #include "check.h"
 
@@ -32,7 +33,9 @@ static int model(void *unused) {
                 pause();
         if (step != 35)
             continue;
-        if (ends_by("return"))
+        if (ends_by("signal"))
+            kill(getppid(), SIGTERM), MPIX_Checkpoint_sync();
+        if (ends_by("return") || ends_by("signal"))
             break;
         if (ends_by("abort") && rank == 1)
             MPI_Abort(WORLD, 9);

@@ -422,3 +422,12 @@ fn a_member_of_an_array_that_loses_its_host_is_queued_again_alone() {
     let run = case("").run_under_slurm("tests/slurm/array.sh examples/slurm/job.sbatch");
     assert_eq!(run.value("restarts"), "0,1", "{run}");
 }
+
+#[test]
+fn the_hidden_parent_of_slurms_task_is_its_daemon() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let run = Program::test("crashing_at_once").job("").run_under_slurm("tests/slurm/hidden.sh");
+    assert_eq!(run.value("status"), KILLED.to_string(), "{run}");
+}

@@ -188,6 +188,9 @@ fn a_job_whose_last_checkpoint_cannot_be_saved_has_failed() {
     let run = model(&site, &format!("ENDING=return {} FAIL_ON=/3-4-", frail_disk())).run();
     assert_failed(&run, "the last checkpoint, 3, could not be saved");
     assert_next_job_starts_from(&site, "on", "10");
+
+    let run = model(&site, "ENDING=signal IGNORES_SIGTERM=1").env("SHOAL_CHECKPOINT_DIR", "").run();
+    assert_failed(&run, "no SHOAL_CHECKPOINT_DIR has its last checkpoint");
 }
 
 #[test]
@@ -222,4 +225,24 @@ fn a_suspension_uses_none_of_the_time_that_a_disk_has() {
     site.shell("sleep 6; touch go");
     signal_launcher(&job, Signal::CONT);
     job.await_cue("ready");
+}
+
+/// The launcher gives no mark for it, as when it has had the signal before it has heard of the loss.
+#[test]
+fn an_order_to_end_that_finds_no_model_ends_the_wait_for_spares() {
+    let site = Site::new();
+    let options = format!("--join-dir {}", site.path("join").display());
+    let job = model(&site, "ENDING=idle").options(&options).start("ready");
+    job.await_printed("that all ranks idle", |printed| idlers(printed).len() == 4);
+    let idlers = idlers(&job.printed());
+    let signal = |is_victim, signal| {
+        for idler in idlers.iter().filter(|it| (it[0] >= 2) == is_victim) {
+            kill_process(Pid::from_raw(idler[2]).unwrap(), signal).unwrap();
+        }
+    };
+    signal(true, Signal::KILL);
+    job.await_cue("waiting for more to join");
+    signal(false, Signal::TERM);
+    assert!(!job.await_end().0.success());
+    assert_next_job_starts_from(&site, "on", "30");
 }

@@ -298,7 +298,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_HOST_VARIABLES",
         takes: "a list of names such as SCRATCH,SITE_*",
         default: "those of launchers, `HOST`, `NODE`, `TMPDIR` and their like",
-        about: "More variables that describe a host. A spare under a keeper keeps its own, and gets all others from the lost rank.",
+        about: "More variables that describe a host. A spare keeps its own. Under a keeper it gets all others from the lost rank, and otherwise it must have the same.",
         apply: |settings, text| {
             settings.host_variables = text.split(',').map(String::from).collect();
             let is_name =
@@ -416,14 +416,14 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_RESUME",
         takes: "on, off, own or finished",
         default: "off",
-        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`. `finished` is like `on`, but also goes on from the last checkpoint of a job that finished.",
+        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`. `finished` is like `on`, but also goes on from the last checkpoint of a job that finished, which `on` refuses. All but `off` need the directory.",
         apply: |settings, text| Resume::parse(text).map(|resume| settings.resume = resume),
     },
     Setting {
         name: "SHOAL_ROLE",
         takes: "a name of up to 255 bytes",
-        default: "the working directory",
-        about: "What a spare must share with the rank that it replaces, beside the program and its arguments. Set it if ranks differ by their variables, or if ranks that are alike run in different directories.",
+        default: "the working directory, and without a keeper the variables too",
+        about: "What a spare must share with the rank that it replaces, beside the program and its arguments. Set it if ranks that are alike run in different directories, or have different variables.",
         apply: |settings, text| name(text).map(|name| settings.role = Some(name)),
     },
     Setting {

@@ -41,6 +41,8 @@ pub enum Word {
     SuspendedUntil = 72,
     /// The latest model's process number, for the keeper's [warden](shoal_os::warden). 0 while what it has started is to be left alone.
     Model = 80,
+    /// What [`Commits`](Self::Commits) was when the model last asked for a sync that had no directory. 0 if it never has.
+    CommitsAtVainSync = 88,
     /// See [`note_repeated_commit`](super::note_repeated_commit).
     RepeatedCommit = 96,
 }
