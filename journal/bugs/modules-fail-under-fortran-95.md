@@ -8,7 +8,7 @@ Cases: `use_mpi_does_not_compile_as_fortran_95`.
 
 **Cause.** gfortran holds the specifics of `MPIX_Checkpoint_protect` against the file's standard as it loads the module.
 
-**Fix.** Under those two the plug-in picks modules without them. A file of Fortran 2003 that calls one falls back on the full modules, and keeps its warning.
+**Fix.** Under those two the plug-in picks modules without them. No such file could call one before either.
 
 **Test.** `the_modules_draw_no_warning_under_any_standard`.
 

@@ -911,7 +911,7 @@ fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guesse
 
 #[test]
 fn the_modules_draw_no_warning_under_any_standard() {
-    for flags in ["f95 -Werror", "f2003 -Werror", "f2003 -DFOLLOWED", "f2008 -Werror -DFOLLOWED"] {
+    for flags in ["f95 -Werror", "f2003 -Werror", "f2008 -Werror -DFOLLOWED"] {
         let compile = r#""$PREFIX/bin/mpifort" -c "$2"; "$PREFIX/bin/mpifort" -std=FLAGS "$3" check.o"#;
         built_by_shell("check.f90 standards.F90", &compile.replace("FLAGS", flags), "-")("").assert_passed();
     }

@@ -53,8 +53,6 @@ pub struct Compiler {
     /// Whether it [takes a procedure's address](Code::takes_a_procedures_address), and its [count](tree::interoperable_declarations).
     pub takes_address: bool,
     pub interoperable_declarations: usize,
-    /// Whether to take the modules that leave out what Fortran 95 and 2003 object to.
-    pub has_old_modules: bool,
 }
 
 impl Compiler {
@@ -68,7 +66,7 @@ impl Compiler {
             }
         }
         let bindings = plugin.canonicalize()?.with_file_name("../../include/shoal").canonicalize()?;
-        let mut compiler = Self {
+        let compiler = Self {
             program: env::current_exe()?,
             options,
             bindings,
@@ -78,9 +76,7 @@ impl Compiler {
             matches_extended: false,
             takes_address: false,
             interoperable_declarations: 0,
-            has_old_modules: false,
         };
-        compiler.has_old_modules = matches!(compiler.standard(), Some("f95" | "f2003"));
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
         }
@@ -91,10 +87,6 @@ impl Compiler {
         Path::new(&self.options[0][0])
     }
 
-    pub fn standard(&self) -> Option<&str> {
-        self.last("-std=")
-    }
-
     /// What follows this start in the last option that has it.
     fn last(&self, start: &str) -> Option<&str> {
         self.options.iter().rev().find_map(|option| option[0].to_str()?.strip_prefix(start))
@@ -103,7 +95,7 @@ impl Compiler {
     /// Without the options that start with one of `left_out`.
     fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
         // The interfaces of mpif.h are Fortran 2018.
-        let is_old = matches!(self.standard(), Some("f95" | "f2003" | "f2008"));
+        let is_old = matches!(self.last("-std="), Some("f95" | "f2003" | "f2008"));
         let header = match descriptors {
             Descriptors::Wide => "wide",
             Descriptors::Native | Descriptors::C if !is_old => "buffers",
@@ -130,7 +122,10 @@ impl Compiler {
             Descriptors::C => format!("{kinds}-c"),
             Descriptors::None => format!("{kinds}-a"),
         };
-        let modules = if self.has_old_modules { format!("old-{modules}") } else { modules };
+        let modules = match self.last("-std=") {
+            Some("f95" | "f2003") => format!("old-{modules}"),
+            _ => modules,
+        };
         command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
         let is_kept = |option: &&Vec<OsString>| {
             !left_out.iter().any(|it| option[0].as_bytes().starts_with(it.as_bytes()))

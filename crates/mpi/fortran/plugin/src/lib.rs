@@ -66,12 +66,7 @@ fn compile(mut compiler: Compiler, version: u32) -> io::Result<Infallible> {
 /// The way of passing buffers that suits the file, and its calls then. Failing all, it is gfortran's own.
 fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Option<Vec<Call>>)> {
     let are_right = |calls: &Vec<Call>| calls.iter().all(|it| it.errors(version).next().is_none());
-    let mut native = compiler.calls(Descriptors::Native)?;
-    if native.is_none() && compiler.standard() == Some("f2003") {
-        // It may call what the old modules leave out, of which this standard only warns.
-        compiler.has_old_modules = false;
-        native = compiler.calls(Descriptors::Native)?;
-    }
+    let native = compiler.calls(Descriptors::Native)?;
     // A procedure that is handed on is called unseen, perhaps in another file. So both ends keep gfortran's own descriptors.
     let interoperable_declarations = compiler.interoperable_declarations;
     if version >= verdict::FIRST_WITH_MENDED_DESCRIPTORS
