@@ -80,9 +80,11 @@ fn a_woken_rank_harms_nobody_under_slurm() {
     }
 }
 
+/// The victim stops itself while it is cut off, for which the gate would hold it. It would then never act.
 #[test]
 fn a_healed_rank_harms_neither_the_survivors_nor_a_spare() {
     survivors_finish(4, "cut", 1, &ACTS, |job| {
+        let job = job.env("SHOAL_GATE", "off");
         vec![job.layout("2,2,1").options("--spares 1 --fault cut:node=2@4s --fault heal@18s").run()]
     });
 }

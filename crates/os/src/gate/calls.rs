@@ -41,8 +41,8 @@ fn is_warned() -> bool {
     warned_ns != 0 && warned_ns >= OPEN_UNTIL_NS.load(SeqCst)
 }
 
-/// For the start of the gate's handlers.
-pub(super) fn allow_system_calls() {
+/// For the start of any handler of the gate's signals. One that lets the program go on must then call the gate's.
+pub fn allow_system_calls() {
     if word() & HAS_CALLED != 0 {
         leash::slacken();
     }

@@ -24,7 +24,7 @@ use std::{io, ptr};
 use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
-pub use self::calls::{cuts_short, enter_call, is_about_to_close, leave_call};
+pub use self::calls::{allow_system_calls, cuts_short, enter_call, is_about_to_close, leave_call};
 use crate::descriptor::{Checked, above_standard};
 use crate::limits::{
     EVICTION_GRACE, GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS,
@@ -188,6 +188,12 @@ fn set_action(signal: c_int, action: &Action) {
     unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, action, 0usize, size_of::<u64>()) };
 }
 
+/// For another handler of those signals. Whether this one is the gate's.
+pub fn is_own_signal(about: &libc::siginfo_t) -> bool {
+    // SAFETY: a timer's signal has a value.
+    about.si_code == libc::SI_TIMER && unsafe { about.si_value() }.sival_ptr.is_null()
+}
+
 /// Sends a thread the signal of its timer, so that it comes to the gate again.
 fn poke(thread: libc::pid_t) {
     // SAFETY: zeroes are a valid `siginfo_t`, which the kernel only reads.
@@ -221,7 +227,7 @@ unsafe extern "C" fn on_signal(signal: c_int, about: *mut libc::siginfo_t, conte
     calls::allow_system_calls();
     // SAFETY: the arguments are the kernel's. The interrupted code gets its `errno` back.
     unsafe {
-        if (*about).si_code == libc::SI_TIMER {
+        if is_own_signal(&*about) {
             HAS_FIRED.fetch_or(is_closed(), SeqCst);
         } else if let Some([cancel, set_ids]) = GLIBCS_HANDLERS.get() {
             (if signal == SIGCANCEL { cancel } else { set_ids })(signal, about, context);
