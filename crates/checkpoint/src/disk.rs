@@ -83,6 +83,13 @@ impl Disk {
         self.folder(label).join(format!("rank-{rank}"))
     }
 
+    /// Those without which `rank` could not resume, as far as they are there.
+    pub fn files_of(&self, label: Label, rank: Rank) -> Vec<PathBuf> {
+        let shared = [self.folder(label).join(CONFIRMED), self.run_folder(label.run).join(RECORD)];
+        let all = shared.into_iter().filter(|_| rank == 0).chain([self.file(label, rank)]);
+        all.flat_map(fs::canonicalize).collect()
+    }
+
     fn tombstone(&self, label: Label) -> PathBuf {
         self.folder(label).with_extension("abandoned")
     }

@@ -19,3 +19,6 @@ pub const LONGEST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_s
 /// The most that the loop reduces in one call. A call's scratch is twice its size, and a much longer one may connect every node to
 /// every other. See journal/few-connections.md.
 pub const REDUCED_BYTES: usize = 16 << 10;
+
+/// How long a job that resumes waits for the end of the one before, whose processes may still be dying.
+pub const DYING_JOB_TIME: std::time::Duration = std::time::Duration::from_secs(5);

@@ -16,6 +16,7 @@ use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::disk::Disk;
 use crate::error::{Result, fail};
+use crate::files::course::Course;
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Doubt, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
@@ -141,7 +142,10 @@ impl Saver {
     fn open(&self, any_founder: bool) -> Result<Ledger> {
         let build = program::build();
         let (origin, finished, latest) = if any_founder {
-            let (origin, finished) = choose_origin(&self.disk, self.resume)?;
+            let (origin, finished) = match Record::<Course>::read(Course::NAME)?.choice {
+                Some(choice) => choice,
+                None => choose_origin(&self.disk, self.resume)?,
+            };
             if let Err(error) = self.disk.remove_half_written() {
                 announce(format_args!("{error}"));
             }

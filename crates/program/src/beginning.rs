@@ -61,6 +61,15 @@ pub extern "C" fn note() {
     LazyLock::force(&BEGINNING);
 }
 
+/// The folder in which a model starts. Unless the program has left it, that is the present one, since it may have been renamed.
+pub fn directory() -> Option<PathBuf> {
+    if identity(".") == BEGINNING.directory_identity {
+        env::current_dir().ok()
+    } else {
+        BEGINNING.directory.clone()
+    }
+}
+
 /// Where standard input stood, if that is a file.
 pub fn input_position() -> u64 {
     BEGINNING.input_position

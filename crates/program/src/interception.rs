@@ -119,7 +119,7 @@ pub(crate) fn is_own_process() -> bool {
 }
 
 /// No handler sees the calls that this thread makes in `work`.
-pub(crate) fn unseen<T>(work: impl FnOnce() -> T) -> T {
+pub fn unseen<T>(work: impl FnOnce() -> T) -> T {
     with_sight(false, work)
 }
 
@@ -147,7 +147,8 @@ fn reach_new_objects() {
         state.done.push(object.span().start);
         for (name, slot) in object.imports() {
             let is_alone = || state.copies(name).count() == 1;
-            for &(import, _) in state.imports.iter().filter(|it| it.0.name == name && is_among(object, it.1)) {
+            for &(import, _) in state.imports.iter().filter(|it| it.0.name == name && is_among(object, it.1))
+            {
                 // One that is yet to be bound points into its own object. One that has some other function is left alone.
                 let real = import.real.load(Acquire);
                 let is_plain = |present| {

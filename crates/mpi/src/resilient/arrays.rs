@@ -119,6 +119,7 @@ impl Protected {
 
     fn put(&mut self, checkpoints: &mut Checkpoints, name: String, place: Place) -> Result {
         let Array { region, element } = place.array(&name)?;
+        super::end_setup(checkpoints)?;
         super::watch::note_thread();
         let is_fixed = matches!(place, Place::Given(_)) && !region.is_empty();
         checkpoints.note_place(&name, is_fixed.then(|| region.span().start));

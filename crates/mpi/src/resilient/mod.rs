@@ -114,6 +114,14 @@ pub(super) fn if_pass_is_free(work: impl FnOnce(&mut Checkpoints<'static>, &Prot
     }
 }
 
+/// A rank that went on would step with the run's files aside.
+pub(super) fn end_setup(checkpoints: &mut Checkpoints) -> Result {
+    checkpoints.end_setup().map_err(|error| match Error::from(error) {
+        error if error.failure().is_some() => error,
+        error => error.made_fatal("the other ranks wait in their first protect"),
+    })
+}
+
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
         restores::take_accesses(&mut checkpoints.window_use);
@@ -165,7 +173,7 @@ pub fn checkpoint_sync() -> Result {
 
 /// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
 fn wait_by(wait: fn(&mut Checkpoints<'static>) -> shoal_checkpoint::Result) -> Result {
-    in_pass(|checkpoints, _| match wait(checkpoints) {
+    in_pass(|checkpoints, _| match end_setup(checkpoints).map(|()| wait(checkpoints))? {
         Err(error @ shoal_checkpoint::Error::Final(ErrorKind::Io, _)) => {
             Err(Error::from(error).never_fatal())
         }

@@ -44,7 +44,8 @@ pub struct Deeds {
     pub(super) places: Vec<Place>,
 }
 
-pub(super) const EDITED: &str = "the set-up changes it in place; make it anew there, or change it after the protects";
+pub(super) const EDITED: &str =
+    "the set-up changes it in place; make it anew there, or change it after the protects";
 
 /// The time until which no keeper could have guarded the files.
 static UNGUARDED_UNTIL_NS: OnceLock<i64> = OnceLock::new();
@@ -60,12 +61,23 @@ impl Deeds {
     /// Those that a log of [changes] has. It refuses what could not be done again.
     pub fn of_log(log: &[u8], spared: &OsStr) -> io::Result<Self> {
         let (mut own, mut tried) = (Self::default(), BTreeSet::new());
-        for (change, spelt, before) in changes::entries(log).filter(|it| !it.1.iter().any(|name| name == spared)) {
+        for (change, spelt, before) in
+            changes::entries(log).filter(|it| !it.1.iter().any(|name| name == spared))
+        {
             let Some(path) = resolve(spelt, change < Change::Add) else { continue };
-            if change == Change::MoveHere && path.is_dir() && !path.is_symlink() && Stamp::of(&path).differs_from(before) {
-                return Err(refuse(&path, "the set-up renames a folder to this name; do that in the job's script"));
+            if change == Change::MoveHere
+                && path.is_dir()
+                && !path.is_symlink()
+                && Stamp::of(&path).differs_from(before)
+            {
+                return Err(refuse(
+                    &path,
+                    "the set-up renames a folder to this name; do that in the job's script",
+                ));
             }
-            if !path.symlink_metadata().is_ok_and(|it| it.is_file()) || ["/proc", "/sys"].iter().any(|it| path.starts_with(it)) {
+            if !path.symlink_metadata().is_ok_and(|it| it.is_file())
+                || ["/proc", "/sys"].iter().any(|it| path.starts_with(it))
+            {
                 continue;
             }
             let (name, is_changed) = (name_of(&path), Stamp::of(&path).differs_from(before));
@@ -74,7 +86,11 @@ impl Deeds {
                 Change::Read | Change::Update if !before.exists() => {
                     // HDF5 tries to open each file that it is about to create.
                     let is_meant = change == Change::Read || format_at(&path) != Some("HDF5");
-                    if is_meant { own.missed.insert(name) } else { tried.insert(name) };
+                    if is_meant {
+                        own.missed.insert(name)
+                    } else {
+                        tried.insert(name)
+                    };
                     continue;
                 }
                 Change::Remove | Change::MoveAway if before.exists() && is_new => {
@@ -99,7 +115,10 @@ impl Deeds {
                 _ => continue,
             };
             if origin != Origin::Extended && access(path.with_file_name(""), Access::WRITE_OK).is_err() {
-                return Err(refuse(&path, "the set-up empties it, and its folder cannot be written; put it in another"));
+                return Err(refuse(
+                    &path,
+                    "the set-up empties it, and its folder cannot be written; put it in another",
+                ));
             }
             let known = own.begun.entry(name.clone()).or_insert(origin);
             if origin == Origin::Emptied && *known == Origin::Extended {
@@ -133,14 +152,17 @@ impl Deeds {
 
     pub(super) fn renamed<I: Iterator<Item = OsString>>(self, names: impl Fn(OsString) -> I) -> Self {
         let [found, missed] = [self.found, self.missed].map(|all| all.into_iter().flat_map(&names).collect());
-        let begun = self.begun.into_iter().flat_map(|(name, it)| names(name).map(move |name| (name, it))).collect();
+        let begun =
+            self.begun.into_iter().flat_map(|(name, it)| names(name).map(move |name| (name, it))).collect();
         Self { begun, found, missed, ..Self::default() }
     }
 
     /// For a set-up that has run so far with no knowledge of the checkpoints. It must have left all outputs alone.
     pub fn check_unguarded(&self) -> io::Result<()> {
         UNGUARDED_UNTIL_NS.get_or_init(now_ns);
-        let is_output = |name: &&OsString| self.begun.get(*name) != Some(&Origin::Extended) || self.cleared.contains(*name);
+        let is_output = |name: &&OsString| {
+            self.begun.get(*name) != Some(&Origin::Extended) || self.cleared.contains(*name)
+        };
         self.begun.keys().find(is_output).map_or(Ok(()), |name| Err(refuse(&path_of(name), UNGUARDED)))
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -40,8 +40,8 @@ static DEMANDS: &[&Import] = imports! {
     c"mmap64" => map,
 };
 
-/// What this process has added to the store.
-pub(super) static ADDED: Mutex<Vec<(Root, PathBuf)>> = Mutex::new(Vec::new());
+/// What this process has added to the store, and its holds on that.
+pub(super) static ADDED: Mutex<BTreeMap<Root, (Option<File>, Vec<PathBuf>)>> = Mutex::new(BTreeMap::new());
 
 /// The names that the set-up has given to kept files, with those files' own.
 pub(super) static ALIASES: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());
@@ -71,30 +71,33 @@ pub fn end() {
 /// The flags with which a kept file is opened in place of `flags`. HDF5 marks a file as it opens it.
 pub fn flags_for(kept: &Path, flags: c_int) -> c_int {
     let is_harmless = flags & O_ACCMODE == O_RDONLY || format_at(kept) == Some("HDF5");
-    flags & !O_CREAT & if is_harmless { !0 } else { !O_ACCMODE } | if is_harmless { 0 } else { HELD_BACK }
+    if is_harmless { flags & !O_CREAT } else { flags & !(O_CREAT | O_ACCMODE) | HELD_BACK }
+}
+
+pub fn is_held_back(descriptor: RawFd) -> bool {
+    fcntl_getfl(borrow(descriptor)).is_ok_and(|it| it.bits() as c_int & (HELD_BACK | O_ACCMODE) == HELD_BACK)
 }
 
 /// The flags that the program has asked for.
 pub fn wanted_flags(descriptor: RawFd) -> io::Result<c_int> {
     let flags = fcntl_getfl(borrow(descriptor))?.bits() as c_int;
-    Ok(if flags & (HELD_BACK | O_ACCMODE) == HELD_BACK { flags & !HELD_BACK | O_RDWR } else { flags })
+    Ok(if is_held_back(descriptor) { flags & !HELD_BACK | O_RDWR } else { flags })
 }
 
 /// Gives a descriptor's number to the file at `path`.
 pub fn open_on(descriptor: RawFd, path: &Path, flags: c_int) -> io::Result<()> {
     let flags = OFlags::from_bits_retain(flags as u32) | OFlags::CLOEXEC;
-    let new = shoal_os::descriptor::above_standard(|| rustix::fs::open(path, flags, rustix::fs::Mode::empty()))?;
+    let new =
+        shoal_os::descriptor::above_standard(|| rustix::fs::open(path, flags, rustix::fs::Mode::empty()))?;
     if let Ok(place) = rustix::fs::tell(borrow(descriptor)) {
         rustix::fs::seek(&new, rustix::fs::SeekFrom::Start(place))?;
     }
-    // SAFETY: the number stays open, so its owner may still use and close it.
-    unsafe { shoal_os::descriptor::replace(descriptor, new.as_raw_fd()) }
+    shoal_os::descriptor::replace(borrow(descriptor), new.as_fd())
 }
 
 fn allow_writing(descriptor: usize) -> Option<isize> {
     let descriptor = descriptor as RawFd;
-    let flags = fcntl_getfl(borrow(descriptor.max(0))).ok()?.bits() as c_int;
-    if flags & (HELD_BACK | O_ACCMODE) == HELD_BACK {
+    if descriptor >= 0 && is_held_back(descriptor) {
         let path = PathBuf::from(format!("/proc/thread-self/fd/{descriptor}"));
         open_on(descriptor, path.is_file().then_some(&path)?, wanted_flags(descriptor).ok()?).ok()?;
     }
@@ -119,7 +122,8 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     }
     let (part, kept) = start::get().store.find(path)?;
     let is_real = is_same(&kept, path);
-    let is_first = part == Part::Missed || part == Part::Made || part == Part::Emptied && change != Change::Read;
+    let is_first =
+        part == Part::Missed || part == Part::Made || part == Part::Emptied && change != Change::Read;
     if !is_real && path.exists() || is_first || change == Change::Claim {
         return None;
     }
@@ -134,10 +138,12 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     if is_real {
         let _ = fs::remove_file(path);
     }
-    let is_read = part == Part::Extended && change != Change::Empty && flags & O_ACCMODE == O_RDWR && is_small;
+    let is_read =
+        part == Part::Extended && change != Change::Empty && flags & O_ACCMODE == O_RDWR && is_small;
     if is_read || flags & O_CREAT == 0 {
         let mut new = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
-        let _ = File::open(kept).and_then(|mut old| if is_read { io::copy(&mut old, &mut new) } else { Ok(0) });
+        let _ =
+            File::open(kept).and_then(|mut old| if is_read { io::copy(&mut old, &mut new) } else { Ok(0) });
     }
     None
 }
@@ -153,7 +159,10 @@ pub fn before_cutting(path: &Path) {
 pub fn before_removing(path: &Path) {
     let start = start::get();
     if is_of_a_store(path) && path.parent().is_some_and(is_of_a_store) {
-        give_up(refuse(path, "the set-up clears the folder in which the run's files wait; put them in a folder below it"));
+        give_up(refuse(
+            path,
+            "the set-up clears the folder in which the run's files wait; put them in a folder below it",
+        ));
     }
     if start.is_blind || start.has_checkpoint && start.has_stepped {
         keep_if_old(path);
@@ -165,7 +174,8 @@ pub fn before_renaming(from: &Path, to: &Path) {
     before_removing(from);
     let start = start::get();
     let is_kept = start.store.kept(from).is_some_and(|it| is_same(&it, from));
-    let was_cut_short = start.is_repeated && !start.has_stepped && Stamp::of(to).changed_ns >= start.job_began_ns;
+    let was_cut_short =
+        start.is_repeated && !start.has_stepped && Stamp::of(to).changed_ns >= start.job_began_ns;
     if is_kept {
         ALIASES.lock().expect("nothing panics under it").insert(to.into(), from.into());
     }
@@ -174,17 +184,21 @@ pub fn before_renaming(from: &Path, to: &Path) {
 
 fn keep_if_old(path: &Path) {
     let start = start::get();
-    let is_old = path.symlink_metadata().is_ok_and(|it| it.is_file()) && Stamp::of(path).changed_ns < start.began_ns;
+    let is_old =
+        path.symlink_metadata().is_ok_and(|it| it.is_file()) && Stamp::of(path).changed_ns < start.began_ns;
     if !is_old || is_of_a_store(path) || start.store.find(path).is_some() {
         return;
     }
     let keep = || {
         let Some(root) = start.store.admit(path, true)? else { return Ok(()) };
         let mut added = ADDED.lock().expect("nothing panics under it");
-        if !added.iter().rev().any(|it| it.0 == root) {
+        if !added.contains_key(&root) {
             root.put_in_force([])?;
         }
-        added.push((root, path.into()));
+        if start.is_blind && root.find(path).is_none() {
+            return Err(io::Error::other(super::setup::UNLISTED));
+        }
+        added.entry(root).or_insert_with_key(|it| (it.hold(), Vec::new())).1.push(path.into());
         Ok(())
     };
     keep().unwrap_or_else(|cause| give_up(refuse(path, &io::Error::to_string(&cause))));
@@ -198,7 +212,10 @@ pub fn before_writing(path: &CStr, change: Change) {
     if let Some(index) = series.iter().position(|&it| Some(it) == own) {
         series.swap_remove(index);
         if change == Change::Empty {
-            give_up(refuse(path, "the model empties it after its protects; do that before them, or only at step 0"));
+            give_up(refuse(
+                path,
+                "the model empties it after its protects; do that before them, or only at step 0",
+            ));
         }
     }
 }

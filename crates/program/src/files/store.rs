@@ -36,23 +36,23 @@ A job of Shoal's keeps its output here while its set-up runs again, so that the 
 If the job has ended, the next job that starts in the same folder puts the files back, whether or not it resumes.
 To do that by hand, move each file from PART/PATH in this store to /PATH, and then remove the store.";
 
-/// How a file is kept. In all but the first, it has lost its name.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// How a file is kept. In all but the last, it has lost its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
-    /// It has a second name here.
-    Linked,
-    /// Another process has made it for the first set-up.
-    Found,
-    /// The first set-up has added to it.
-    Extended,
+    /// The first set-up has made it. The run starts afresh, so the one that the next makes takes its place.
+    Made,
+    /// The same, but the first set-up has emptied an older one.
+    Emptied,
+    /// The first set-up has begun it, after it had looked for it in vain.
+    Missed,
     /// The first set-up has begun it.
     Begun,
-    /// The same, after it had looked for it in vain.
-    Missed,
-    /// The run starts afresh, so the file that the set-up makes takes its place. The first set-up has emptied an older one.
-    Emptied,
-    /// The same, but there was no older one.
-    Made,
+    /// The first set-up has added to it.
+    Extended,
+    /// Another process has made it for the first set-up.
+    Found,
+    /// It has a second name here.
+    Linked,
 }
 
 impl Part {
@@ -91,7 +91,7 @@ pub struct Root(PathBuf);
 static SEEN: Mutex<BTreeMap<PathBuf, Vec<PathBuf>>> = Mutex::new(BTreeMap::new());
 
 /// For when other processes may have changed the store.
-pub fn look_afresh() {
+pub(super) fn look_afresh() {
     SEEN.lock().expect("nothing panics under it").clear();
 }
 
@@ -123,7 +123,7 @@ fn holders_above(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// NFS trusts the names that it has cached until their folder is opened.
-pub fn refresh(folder: &Path) {
+fn refresh(folder: &Path) {
     drop(above_standard(|| File::open(folder)));
 }
 
@@ -137,7 +137,7 @@ impl Store {
     }
 
     /// Those that can have files of this folder.
-    pub fn roots_above(&self, folder: &Path) -> impl Iterator<Item = Root> {
+    pub fn roots_above(&self, folder: &Path) -> impl Iterator<Item = Root> + use<'_> {
         holders_above(folder).into_iter().map(|it| Root(it.join(self.name()))).filter(|it| it.0.exists())
     }
 
@@ -167,7 +167,8 @@ impl Store {
             let entry = root.entry(Part::Linked, path);
             root.make_folders(&entry)?;
             // A mount or a project's quota may lie in between.
-            let is_apart = is_linked && fs::hard_link(path, &entry).is_err_and(|it| it.kind() == CrossesDevices);
+            let is_apart =
+                is_linked && fs::hard_link(path, &entry).is_err_and(|it| it.kind() == CrossesDevices);
             if !is_apart || tops.is_empty() {
                 return Ok(Some(root));
             }
@@ -219,16 +220,37 @@ impl Store {
         list(self.home()).filter(|it| is_named(it, NAME)).filter_map(root_of).collect()
     }
 
-    /// The roots of any job and pass that lie above these folders.
-    pub fn all_above<'a>(folders: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<Root> {
+    /// For when other nodes have changed the names in these folders, or in the store.
+    pub fn refresh(&self, folders: &BTreeSet<PathBuf>) {
         look_afresh();
-        let holders = BTreeSet::from_iter(folders.into_iter().flat_map(|it| holders_above(it)));
+        for (folder, root) in
+            folders.iter().flat_map(|folder| self.roots_above(folder).map(move |it| (folder, it)))
+        {
+            for entry in Part::ALL.map(|part| root.entry(part, folder)) {
+                let above = Vec::from_iter(entry.ancestors().take_while(|it| it.starts_with(&root.0)));
+                above.into_iter().rev().take_while(|it| it.exists()).for_each(refresh);
+            }
+        }
+    }
+
+    /// For a `path` in this store, that at which its file belongs.
+    pub(super) fn first_name(&self, path: &Path) -> Option<PathBuf> {
+        let root = path.ancestors().find(|it| it.ends_with(self.name()) && is_of_a_store(it))?;
+        Some(Path::new("/").join(PathBuf::from_iter(path.strip_prefix(root).ok()?.iter().skip(1))))
+    }
+
+    /// The roots of any job and pass that lie above the home, or above these folders.
+    pub fn all_above<'a>(&'a self, folders: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<Root> {
+        look_afresh();
+        let folders = folders.into_iter().map(PathBuf::as_path).chain([self.home()]);
+        let holders = BTreeSet::from_iter(folders.flat_map(holders_above));
         holders.iter().flat_map(|it| list(it)).map(Root).collect()
     }
 
     /// Whether the root is of this pass or an earlier one.
     pub fn has_used(&self, Root(root): &Root) -> bool {
-        let pass = || root.file_name()?.to_str()?.strip_prefix(&format!("{:016x}-", self.job))?.parse::<u64>().ok();
+        let pass =
+            || root.file_name()?.to_str()?.strip_prefix(&format!("{:016x}-", self.job))?.parse::<u64>().ok();
         pass().is_some_and(|it| it <= self.pass)
     }
 
@@ -265,7 +287,8 @@ impl Root {
 
     /// Those between the root and `entry`. It fails if the root has gone.
     fn make_folders(&self, entry: &Path) -> io::Result<()> {
-        let missing = Vec::from_iter(entry.ancestors().skip(1).take_while(|it| *it != self.0 && !it.exists()));
+        let missing =
+            Vec::from_iter(entry.ancestors().skip(1).take_while(|it| *it != self.0 && !it.exists()));
         missing.into_iter().rev().try_for_each(make_folder)
     }
 
@@ -293,7 +316,11 @@ impl Root {
 
     fn paths_in(&self, part: Part) -> Vec<PathBuf> {
         let top = self.0.join(part.name());
-        files_under(&top).iter().flat_map(|it| it.strip_prefix(&top)).map(|it| Path::new("/").join(it)).collect()
+        files_under(&top)
+            .iter()
+            .flat_map(|it| it.strip_prefix(&top))
+            .map(|it| Path::new("/").join(it))
+            .collect()
     }
 
     /// Gives these files their names again. Several processes may do it at once. With `keeps_others`, a file that has taken such a
@@ -302,7 +329,11 @@ impl Root {
         let is_in_force = self.0.join(IN_FORCE).exists();
         for path in paths {
             self.put_back_one(path, is_in_force, keeps_others).map_err(|cause| {
-                io::Error::other(format!("cannot put {} back from {}: {cause}", path.display(), self.0.display()))
+                io::Error::other(format!(
+                    "cannot put {} back from {}: {cause}",
+                    path.display(),
+                    self.0.display()
+                ))
             })?;
         }
         for folder in BTreeSet::from_iter(paths.iter().flat_map(|it| it.parent())) {
@@ -368,7 +399,8 @@ fn remove_folders(folder: &Path) {
 /// Another process may have put the `kept` file back meanwhile.
 fn keep_beside(path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
     for number in 1.. {
-        let beside = path.with_added_extension(if number == 1 { "set-up".into() } else { format!("set-up-{number}") });
+        let beside =
+            path.with_added_extension(if number == 1 { "set-up".into() } else { format!("set-up-{number}") });
         match fs::hard_link(path, &beside) {
             Err(cause) if cause.kind() == AlreadyExists && !is_same(path, &beside) => continue,
             Err(cause) if matches!(cause.kind(), AlreadyExists | NotFound) => break,
@@ -423,7 +455,10 @@ pub(super) fn files_under(folder: &Path) -> Vec<PathBuf> {
 }
 
 fn make_folder(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().mode(0o700).create(path).or_else(|it| if it.kind() == AlreadyExists { Ok(()) } else { Err(it) })
+    fs::DirBuilder::new()
+        .mode(0o700)
+        .create(path)
+        .or_else(|it| if it.kind() == AlreadyExists { Ok(()) } else { Err(it) })
 }
 
 fn is_forbidden(cause: &io::Error) -> bool {
@@ -432,6 +467,8 @@ fn is_forbidden(cause: &io::Error) -> bool {
 
 /// Another process may have been there first.
 fn passing(done: io::Result<()>) -> io::Result<()> {
-    let is_harmless = |it: &io::Error| matches!(it.kind(), AlreadyExists | NotFound | NotADirectory | StaleNetworkFileHandle);
+    let is_harmless = |it: &io::Error| {
+        matches!(it.kind(), AlreadyExists | NotFound | NotADirectory | StaleNetworkFileHandle)
+    };
     done.or_else(|cause| if is_harmless(&cause) { Ok(()) } else { Err(cause) })
 }

@@ -1,0 +1,386 @@
+//! Putting a run's files out of the reach of a set-up that runs again, and putting them back.
+//!
+//! Each keeper acts for the lists that it holds. So a partner serves a spare, and nobody needs all names. Every listed file first
+//! gets a second name in the [store](shoal_program::files::store). Once all have, those that the set-up begins lose their own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use shoal::Communicator;
+use shoal::init::settings::Resume;
+use shoal::link::shelf;
+use shoal_program::files::deeds::{Deeds, Origin};
+use shoal_program::files::manifest::{path_from, path_of};
+use shoal_program::files::setup::{format_at, refuse};
+use shoal_program::files::stamp::{Stamp, await_tick, now_ns};
+use shoal_program::files::start::Start;
+use shoal_program::files::store::{Part, Root, Store};
+use shoal_program::files::{Manifest, mend, sync_path};
+
+use super::course::Course;
+use super::{HeldDeeds, of_system};
+use crate::announce;
+use crate::disk::Disk;
+use crate::error::{Result, fail};
+use crate::ledger::Record;
+
+/// Begins the names under which a keeper has its [holds](Root::hold).
+const HOLD: &str = "files-hold-";
+
+/// What one keeper has set aside.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Aside {
+    /// `None` once all is back.
+    store: Option<Store>,
+    /// With the stamps of those that come back.
+    files: BTreeMap<OsString, Option<Stamp>>,
+    /// Those whose names this node may have cached.
+    folders: BTreeSet<OsString>,
+    /// A file beside the checkpoints, which a set-up that clears their folder takes along.
+    mark: Option<OsString>,
+    /// Some keeper may have files aside.
+    is_guarded: bool,
+    /// The models may add to the store.
+    may_grow: bool,
+}
+
+/// How one list would have a file kept.
+#[derive(Default)]
+struct Wish {
+    is_linked: bool,
+    /// For if any list has it linked.
+    part: Option<Part>,
+    /// For if none has, or the run starts afresh.
+    afresh: Option<Part>,
+}
+
+/// Fills in `start`. All ranks call it: the keepers, or else models that have set their own directory.
+pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Result {
+    let mut course = Record::<Course>::open(Course::NAME)?;
+    let mut own = course.clone();
+    own.agree(comm)?;
+    start.store.disk = own.programs_directory.clone().or(start.store.disk.take());
+    Aside::take()?.put_back(false).map_err(of_system)?;
+    comm.barrier()?;
+    if comm.rank() == 0 {
+        let roots = start.store.signposted().into_iter().chain(start.store.all_above([]));
+        sweep(&start.store, roots, false).map_err(of_system)?;
+    }
+    let lists = own.find_lists(comm, start, resume)?;
+    course.change(|it| it.clone_from(&own))?;
+    (start.job_began_ns, start.has_stepped, start.has_resumed) =
+        (own.began_ns, own.has_stepped, own.origin().is_some());
+    (start.has_checkpoint, start.is_blind) = (lists.has_checkpoint, lists.is_blind && !own.has_stepped);
+    let mut aside = Aside {
+        store: Some(start.store.clone()),
+        is_guarded: start.is_guarded(),
+        may_grow: start.is_repeated || start.is_blind,
+        ..Aside::default()
+    };
+    if let Some(disk) = start.store.disk.as_ref().filter(|_| comm.rank() == 0 && !own.has_stepped) {
+        aside.mark = make_mark(disk.as_ref(), start.store.job).ok().map(Into::into);
+    }
+    aside.save()?;
+    if start.is_guarded() {
+        for manifest in &lists.manifests {
+            let store = Store { home: manifest.home.clone(), ..start.store.clone() };
+            let paths =
+                manifest.outputs.keys().flat_map(|it| [path_of(it), path_from(manifest.home.as_ref(), it)]);
+            let folders = folders_of(paths);
+            [&store, &start.store]
+                .into_iter()
+                .try_for_each(|it| sweep(it, it.all_above(&folders), false))
+                .map_err(of_system)?;
+        }
+        comm.barrier()?;
+        let mut wishes = BTreeMap::new();
+        let is_old = !start.has_stepped && lists.manifests.iter().all(|it| it.home.is_empty());
+        // A set-up that clears the checkpoints' folder is refused in its first pass, but earlier releases did not see to that.
+        let checkpoint = match own.origin().zip(start.store.disk.clone()).filter(|_| is_old) {
+            Some((origin, disk)) => Disk(disk.into()).files_of(origin, comm.rank()),
+            None => Vec::new(),
+        };
+        for manifest in lists.manifests.into_iter().map(|it| own.found_here(it, start)) {
+            if !start.is_repeated {
+                check_whole(&manifest)?;
+            }
+            wish_for_checkpoint(&mut wishes, &manifest, start);
+        }
+        for deeds in Record::<HeldDeeds>::read(super::HELD_DEEDS)?
+            .values()
+            .filter(|_| start.is_repeated && !start.is_blind)
+        {
+            wish_for_set_up(&mut wishes, deeds, start, true);
+        }
+        aside.carry_out(comm, &wishes, &checkpoint, start)?;
+        await_tick(std::iter::empty::<&Path>());
+    }
+    start.began_ns = now_ns();
+    Ok(())
+}
+
+fn folders_of(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> BTreeSet<PathBuf> {
+    paths.into_iter().filter_map(|it| Some(it.as_ref().parent()?.to_owned())).collect()
+}
+
+/// Empties those of the `roots` that this job has used, or one before it.
+fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, is_ending: bool) -> io::Result<()> {
+    for root in roots {
+        if store.has_used(&root) {
+            root.empty(store, is_ending)?;
+        } else if store.succeeds(&root) {
+            announce(format_args!(
+                "an earlier job has left its files in {}, so they are put back",
+                root.path().display()
+            ));
+            root.empty(store, true)?;
+        }
+    }
+    Ok(())
+}
+
+fn make_mark(directory: &Path, job: u64) -> io::Result<PathBuf> {
+    let mark = directory.join(format!("set-up-{job:016x}/running"));
+    let new_levels = directory.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(mark.with_file_name(""))?;
+    directory.ancestors().skip(1).take(new_levels).try_for_each(sync_path)?;
+    fs::write(&mark, "").map(|()| mark)
+}
+
+/// Fails if an output has been cut short since the last job: a series at any time, and any other by this job's wrapper.
+fn check_whole(manifest: &Manifest) -> Result {
+    let launch = shoal_os::process::start_time(&std::os::unix::process::parent_id().to_string());
+    for (name, &bytes) in &manifest.outputs {
+        let path = path_of(name);
+        if let Some(facts) = path.metadata().ok().filter(|it| it.size() < bytes)
+            && (manifest.series.contains(name) && format_at(&path) != Some("HDF5")
+                || launch.is_some_and(|it| facts.modified().is_ok_and(|time| time >= it)))
+        {
+            fail!(
+                Io,
+                "{} had {bytes} bytes at the checkpoint, but a wrapper or a command has since cut it to {}; put it back, or remove it to go on without",
+                path.display(),
+                facts.size()
+            );
+        }
+    }
+    Ok(())
+}
+
+fn wish_for_checkpoint(wishes: &mut BTreeMap<PathBuf, Wish>, manifest: &Manifest, start: &Start) {
+    let grown = manifest.idle.iter().filter(|&(name, &bytes)| Stamp::of(path_of(name)).bytes > bytes);
+    for (name, _) in manifest.outputs.iter().chain(grown).filter(|_| start.has_checkpoint) {
+        wishes.entry(path_of(name)).or_default().is_linked = true;
+    }
+    wish_for_set_up(wishes, &manifest.deeds, start, start.has_stepped);
+}
+
+/// What the set-up of this very job has begun comes back too. A job that resumes makes its own, as under any MPI.
+fn wish_for_set_up(wishes: &mut BTreeMap<PathBuf, Wish>, deeds: &Deeds, start: &Start, is_own: bool) {
+    let found = deeds.found.iter().map(|name| (name, None));
+    for (name, origin) in deeds.begun.iter().map(|(name, &it)| (name, Some(it))).chain(found) {
+        let (wish, is_missed) = (wishes.entry(path_of(name)).or_default(), deeds.missed.contains(name));
+        let is_afresh =
+            origin.is_some_and(|it| it != Origin::Extended) && !(start.has_checkpoint && start.has_stepped);
+        wish.is_linked |= is_own && origin.is_some() && !is_afresh;
+        // The set-up takes this name away itself, and may insist on that.
+        if is_own && deeds.cleared.contains(name) {
+            continue;
+        }
+        let part = match origin {
+            _ if is_missed => Part::Missed,
+            None => Part::Found,
+            Some(Origin::Extended) => Part::Extended,
+            Some(_) => Part::Begun,
+        };
+        wish.part = Some(wish.part.map_or(part, |it| it.min(part)));
+        if is_own && is_afresh {
+            wish.afresh = Some(if origin == Some(Origin::Made) { Part::Made } else { Part::Emptied });
+        }
+    }
+}
+
+impl Aside {
+    const NAME: &str = "files-aside";
+
+    pub fn read() -> io::Result<Self> {
+        Record::read(Self::NAME)
+    }
+
+    /// The keeper then has nothing aside.
+    pub fn take() -> io::Result<Self> {
+        Record::<Self>::open(Self::NAME)?.change(std::mem::take)
+    }
+
+    fn save(&self) -> io::Result<()> {
+        Record::<Self>::open(Self::NAME)?.change(|it| it.clone_from(self))
+    }
+
+    fn folders(&self) -> BTreeSet<PathBuf> {
+        self.folders.iter().map(Into::into).collect()
+    }
+
+    fn carry_out(
+        &mut self,
+        comm: &Communicator,
+        wishes: &BTreeMap<PathBuf, Wish>,
+        checkpoint: &[PathBuf],
+        start: &Start,
+    ) -> Result {
+        let (store, mut roots, mut own) = (&start.store, BTreeMap::new(), BTreeMap::new());
+        self.files = wishes.keys().chain(checkpoint).map(|it| (it.into(), None)).collect();
+        self.folders = folders_of(self.files.keys()).into_iter().map(Into::into).collect();
+        self.save()?;
+        let wanted = wishes.iter().filter(|(path, wish)| {
+            (wish.is_linked || wish.afresh.is_some()) && path.symlink_metadata().is_ok_and(|it| it.is_file())
+        });
+        for (path, is_linked) in
+            wanted.map(|(path, wish)| (path, wish.is_linked)).chain(checkpoint.iter().map(|it| (it, true)))
+        {
+            let mut admit = || -> io::Result<()> {
+                if is_linked {
+                    mend(path, store.job)?;
+                }
+                let Some(root) = store.admit(path, is_linked).map_err(|cause| cannot_keep(path, cause))?
+                else {
+                    return Ok(());
+                };
+                if !roots.contains_key(&root) {
+                    root.hold()
+                        .map_or(Ok(()), |file| shelf::put(&format!("{HOLD}{}", roots.len()), &file))?;
+                }
+                roots
+                    .entry(root.clone())
+                    .or_insert_with(BTreeSet::new)
+                    .extend(path.parent().map(Path::to_owned));
+                own.insert(path, root);
+                Ok(())
+            };
+            // A full disk must not keep a job from resuming.
+            admit()
+                .or_else(|cause| if checkpoint.contains(path) { Ok(()) } else { Err(of_system(cause)) })?;
+        }
+        comm.barrier()?;
+        roots.iter().try_for_each(|(root, folders)| root.put_in_force(folders)).map_err(of_system)?;
+        // Where a file system has no links, a file can only be moved.
+        for (path, wish) in wishes.iter().filter(|it| it.1.is_linked) {
+            if let Some(root) = own.get(path).filter(|root| root.find(path).is_none()) {
+                root.hide(path, wish.part.unwrap_or(Part::Found))
+                    .map_err(|cause| of_system(cannot_keep(path, cause)))?;
+            }
+        }
+        comm.barrier()?;
+        store.refresh(&self.folders());
+        let mut moves = Vec::new();
+        for (path, wish) in wishes.iter().filter(|it| it.1.part.is_some()) {
+            let keeper = store.roots_above(&path.with_file_name("")).find(|root| root.find(path).is_some());
+            let kept = keeper.zip(wish.part).filter(|_| start.has_checkpoint || wish.afresh.is_none());
+            moves.extend(
+                kept.or(own.get(path).cloned().zip(wish.afresh)).map(|(root, part)| (path, root, part)),
+            );
+        }
+        // Where ranks differ on a file, the earliest part counts.
+        for parts in [Part::Made..=Part::Missed, Part::Begun..=Part::Begun, Part::Extended..=Part::Found] {
+            comm.barrier()?;
+            for (path, root, part) in moves.iter().filter(|it| parts.contains(&it.2)) {
+                root.hide(path, *part).map_err(|cause| of_system(cannot_keep(path, cause)))?;
+            }
+        }
+        comm.barrier()?;
+        if comm.layout().local_of(comm.rank()) == 0 {
+            let hidden = store
+                .all_above(&self.folders())
+                .into_iter()
+                .filter(|it| store.has_used(it))
+                .flat_map(|it| it.hidden());
+            self.folders.extend(folders_of(hidden).into_iter().map(Into::into));
+        }
+        store.refresh(&self.folders());
+        for (path, stamp) in &mut self.files {
+            *stamp = store.kept(path.as_ref()).map(Stamp::of);
+        }
+        self.save()?;
+        Ok(comm.barrier()?)
+    }
+
+    /// For when all set-ups have come as far as this rank's. It fails if one has removed the checkpoints.
+    pub fn check_mark(&self) -> Result {
+        match self.mark.as_ref().map(Path::new).filter(|it| it.try_exists().is_ok_and(|is_there| !is_there)) {
+            Some(mark) => {
+                let directory = mark.ancestors().nth(2).expect("it has been made there").display();
+                fail!(
+                    Misuse,
+                    "the set-up clears {directory}, which has the checkpoints; put SHOAL_CHECKPOINT_DIR elsewhere"
+                )
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// For when all set-ups have ended. Another program may add to a file, and HDF5 marks one as it opens it.
+    pub fn check_unchanged(&self) -> io::Result<()> {
+        for (path, then) in self.files.iter().filter_map(|(path, stamp)| Some((Path::new(path), (*stamp)?))) {
+            let Some(kept) = self.store.as_ref().and_then(|it| it.kept(path)) else {
+                return Err(refuse(path, "it has been removed from Shoal's store while the set-up ran"));
+            };
+            let now = Stamp::of(&kept);
+            if now.differs_from(then) && now.bytes <= then.bytes && format_at(&kept) != Some("HDF5") {
+                return Err(refuse(
+                    path,
+                    "the set-up has changed it, which it did not do in the run's first pass",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives its files their names again. If the job `is_ending`, what the set-up has written in their places stays beside them.
+    pub fn put_back(&self, is_ending: bool) -> io::Result<()> {
+        if let Some(mark) = self.mark.as_ref().map(Path::new) {
+            let _ = fs::remove_file(mark).and_then(|()| fs::remove_dir(mark.with_file_name("")));
+        }
+        // NFS would keep the name of a note that is open.
+        shelf::names()?.iter().filter(|it| it.starts_with(HOLD)).try_for_each(|it| shelf::remove(it))?;
+        let paths = Vec::from_iter(self.files.keys().map(PathBuf::from));
+        self.roots().iter().try_for_each(|root| root.put_back(&paths, is_ending))
+    }
+
+    fn roots(&self) -> BTreeSet<Root> {
+        let folders = self.folders();
+        self.store.iter().flat_map(|store| folders.iter().flat_map(|it| store.roots_above(it))).collect()
+    }
+
+    /// For when all ranks have put their files back.
+    pub fn refresh(&self) {
+        self.store.iter().for_each(|it| it.refresh(&self.folders()));
+    }
+
+    /// Removes its roots, if they are empty by now.
+    pub fn tidy(&self) {
+        self.store.iter().for_each(|store| self.roots().iter().for_each(|root| _ = root.remove(store)));
+    }
+}
+
+fn cannot_keep(path: &Path, cause: io::Error) -> io::Error {
+    io::Error::other(format!("cannot set {} aside for the set-up: {cause}", path.display()))
+}
+
+/// For a keeper whose job ends, perhaps in a set-up. If some `models_may_run`, each keeper puts back only its own files.
+pub fn put_back(models_may_run: bool) {
+    let attempt = || {
+        let aside = Aside::take()?;
+        aside.put_back(true)?;
+        aside.tidy();
+        match aside.store.as_ref().filter(|_| aside.may_grow || !models_may_run && aside.is_guarded) {
+            Some(store) => {
+                sweep(store, store.signposted().into_iter().chain(store.all_above(&aside.folders())), true)
+            }
+            None => Ok(()),
+        }
+    };
+    attempt().unwrap_or_else(|cause| announce(format_args!("{cause}; the next job will try again")));
+}
