@@ -43,6 +43,7 @@ mod moves;
 mod partners;
 mod program;
 mod proof;
+mod repeats;
 mod rescue;
 mod resilient;
 mod run;

@@ -119,3 +119,5 @@ pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
 /// An HDF5 file's undo log takes old bytes in blocks. It takes at most so many ahead of need, 16 MiB, to save syncs.
 pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
 pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
+/// A log knows its file by the checksums of so many blocks.
+pub const UNDO_SAMPLES: usize = 16;

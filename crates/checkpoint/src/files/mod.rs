@@ -175,6 +175,9 @@ impl Checkpoints<'_> {
             unseen(|| aside.refresh());
         }
         setup.begin_steps(manifest, first, &spared).map_err(of_system)?;
+        if shoal_program::files::has_placed_buffers() {
+            shoal::link::await_last_call(shoal_program::files::write_out_placed)?;
+        }
         comm.barrier()?;
         unseen(|| {
             aside.tidy();

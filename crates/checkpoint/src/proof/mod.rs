@@ -344,6 +344,11 @@ impl<'job> Proof<'job> {
         Ok(())
     }
 
+    /// Whether a rehearsal that the user has asked for is under way, or is being checked.
+    pub fn is_rehearsing(&self) -> bool {
+        self.rehearsal == Some(Rehearsal::Asked)
+    }
+
     /// The checkpoint of a recovery whose check has been put off.
     fn unproved_recovery(&self) -> Option<u64> {
         match self.due.or(self.rehearsal)? {

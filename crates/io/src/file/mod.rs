@@ -62,6 +62,9 @@ impl File {
                 Ok(()) => self.sidecar.remove(&self.disk),
                 Err(_) => self.sidecar.remove_after_finalizing(),
             }
+            if saved.is_ok() && self.mode.write {
+                self.disk.end_log()?;
+            }
             if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
         saved.and(removed).and_then(|()| self.for_scratch_files(shoal::link::scratch::forget))
@@ -80,6 +83,9 @@ impl File {
         let consensus = self.begin("sync");
         let own_part = self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh());
         consensus.check(own_part)?;
+        if self.mode.write && self.disk.has_log() {
+            self.on_first_rank(&consensus, || self.disk.end_log())?;
+        }
         self.check_shared_pointer(&consensus)
     }
 

@@ -2,16 +2,16 @@
 
 /// Declares a struct of functions that the program may have loaded or linked in, and its `inside`. It loads nothing.
 macro_rules! loaded_functions {
-    ($visibility:vis $name:ident { $(fn $function:ident($($parameter:ty),*) $(-> $result:ty)?;)* }) => {
+    ($name:ident { $(fn $function:ident($($parameter:ty),*) $(-> $result:ty)?;)* }) => {
         #[allow(non_snake_case, reason = "the names are the library's")]
         #[derive(Clone, Copy)]
-        $visibility struct $name {
+        struct $name {
             $($function: unsafe extern "C" fn($($parameter),*) $(-> $result)?,)*
         }
 
         impl $name {
             /// `None` unless the object defines all of them.
-            $visibility fn inside(object: &shoal_os::elf::Object) -> Option<Self> {
+            fn inside(object: &shoal_os::elf::Object) -> Option<Self> {
                 Some(Self {
                     $($function: {
                         let address = object.function(shoal_os::elf::wanted!(stringify!($function)))?;
