@@ -69,12 +69,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A collective read of a device met a false end of file](collective-read-without-a-size.md)
 - [A transpose of columns hung beside small allreduces](column-transpose-beside-steps.md)
 - [A commit at the top of the loop hid that a rank's record was lost](commit-at-the-top-hid-a-lost-record.md)
+- [A commit confirmed records that were still in a pipe](commit-confirms-what-is-in-a-pipe.md)
 - [A commit wrote out only one of the units of a file](commit-flushes-one-of-two-units-of-a-file.md)
 - [A commit left the text for a pipe in its buffer](commit-leaves-piped-streams-in-their-buffers.md)
 - [A commit did not write out a reopened standard output](commit-leaves-reopened-stdout-in-its-buffer.md)
 - [A commit overlooked a rank's probed message to itself](commit-misses-probed-message-to-self.md)
 - [A commit missed the units of a Fortran library that Python had loaded](commit-misses-the-units-of-a-loaded-fortran-library.md)
 - [A commit succeeded though it could not write out a Fortran unit](commit-overlooks-a-lost-fortran-write.md)
+- [A commit passed over three kinds of buffer](commit-passes-over-some-buffers.md)
 - [A commit refused safe programs with windows](commit-refuses-a-safe-window-program.md)
 - [A commit skipped a file whose file system had failed](commit-skips-a-file-whose-disk-has-failed.md)
 - [A commit skipped a stream that another thread had locked](commit-skips-a-locked-stream.md)
@@ -209,6 +211,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [gfortran 11 moved the wrong elements of `class(*)`](gfortran-11-moves-wrong-elements-of-class-star.md)
 - [With gfortran 16, a name for `(cells%salt)` sent wrong data](gfortran-16-bracketed-parts.md)
 - [gfortran by another name had no checks](gfortran-by-another-name.md)
+- [After a recovery gfortran had an old position and length for a unit](gfortran-remembers-a-units-place-and-length.md)
 - [Global Arrays built only with `ENABLE_I8=OFF`](global-arrays-needs-narrow-integers.md)
 - [A grandchild died of SIGSEGV if its parent had changed user and closed its descriptors](grandchild_of_another_user_cannot_store.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](guesses-about-a-late-leader.md)
@@ -255,6 +258,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A joined node's launcher deleted the checkpoint of a job that was asked to end](joined_node_deletes_a_stopped_jobs_checkpoint.md)
 - [`--join --respawn` does not replace a stopped rank that is its node's only process](joined_node_leaves_its_stopped_rank_unreplaced.md)
 - [A kept group lacked the replaced rank](kept-group-loses-replaced-rank.md)
+- [A kill tore classic NetCDF, and parallel or static HDF5](kill-tears-files-that-had-no-undo-log.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](kind-check-skips-most-datatypes.md)
 - [`10 end if` turned off the check of sections](labelled-end-if-turns-off-the-section-check.md)
 - [`; 10 end if` in a comment or a continued string stopped a build](labelled_end_in_a_string_stops_a_build.md)
@@ -304,6 +308,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A link that was broken for 40 s told every healthy rank that it was left out](long-outage.md)
 - [Waits of over a second for a core had a healthy link taken for broken](long-waits-for-a-core.md)
 - [A long write of a healthy job failed another job's open](long-write-bars-another-job.md)
+- [The loop ended NetCDF's define mode unasked](loop-ends-netcdfs-define-mode.md)
 - [The loop gave up after a minute if only TCP was out](loop-gives-up-on-a-blocked-link.md)
 - [The loop hung on a rank in the program's own agreement](loop-hangs-on-an-agree.md)
 - [The checkpoint was removed though the last output was lost](loop_ends_without_writing_out_its_result.md)
@@ -417,9 +422,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovered Fortran model read the wrong forcing](recovered-model-reads-the-wrong-forcing.md)
 - [The new launcher failed a recovered job of the last release](recovered_job_of_the_last_release_gets_137.md)
 - [A program that recovered by a revocation and a `_from_group` call failed in `MPI_Finalize`](recovery-by-from-group-failed-finalize.md)
+- [A recovery emptied a parallel NetCDF history that the set-up had made](recovery-empties-a-parallel-netcdf-history.md)
 - [A recovery hid a failed write of a checkpoint](recovery-hides-a-failed-checkpoint-write.md)
 - [A recovery did not close unit 6](recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](recovery-loops.md)
+- [A recovery moved the descriptor of a classic NetCDF file](recovery-moves-netcdfs-descriptor.md)
 - [A recovery rewound a stream under its reader](recovery-rewinds-a-stream.md)
 - [A recovery dropped what Fortran had read ahead of a pipe](recovery_drops_fortrans_buffered_input.md)
 - [A recovery moved the writes of a stream by a gigabyte](recovery_parks_a_stream_that_grew_its_own_file.md)
@@ -593,6 +600,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A loop that stored in its own part under a lock was taken for one that polls](storing_in_own_window_is_taken_for_polling.md)
 - [A link is taken for broken in a storm of resets](storms-of-resets.md)
 - [The call after one without a communicator stood in for it](stray-collectives.md)
+- [After a recovery a stream stood at its file's end, and too early](stream-went-to-its-files-end.md)
 - [A test of strided buffers failed now and then](strided-test-measured-the-scheduler.md)
 - [A strided get over two attachments swelled its target](strided_get_over_two_attachments_swells_the_target.md)
 - [A stripped library's array ended the job when it started with 1.0](stripped-librarys-zeroes-end-the-job.md)
@@ -633,6 +641,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Two failed writes put the pointer back by only one](two-failed-writes.md)
 - [A user's operation on addresses that lie far apart ended the process](type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](unconfirmed-crash.md)
+- [An undo log was public, and was applied to any file of its name](undo-log-belonged-to-nobody.md)
 - [Processes with different settings or builds worked together](unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](unhalted-aborter.md)
 - [A recovery left a unit on `/dev/null` open](unit_on_dev_null_outlives_its_pass.md)

@@ -11,7 +11,8 @@ static int file = -1;
 #ifdef LINKED
 enum { UNIT = 1000000 };
 int shoal_unit_of_file(const char *name, int length) { return length == 9 && !memcmp(name, "./records", 9) ? UNIT : -1; }
-int shoal_output_of_unit(int unit, char *name) { return file >= 0 && unit == UNIT ? sprintf(name, "records") : 0; }
+/* Only a standard unit is taken for one by that name. */
+int shoal_output_of_unit(int unit, char *name) { return file >= 0 && unit == UNIT ? sprintf(name, "stdout") : 0; }
 int shoal_flush_unit(int unit) { return unit == UNIT && write(file, "record\n", 7) != 7; }
 #endif
 

@@ -94,7 +94,7 @@ int main(int count, char **arguments) {
     usleep(10000);
     int rank;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    if (rank == 0 && strstr(variant, "early")) open_series(variant, 0);
+    if ((rank == 0 || !strncmp(variant, "parallel", 8)) && strstr(variant, "early")) open_series(variant, 0);
     MPIX_Run_resilient(model, NULL);
     is_over = 1;
     return MPI_Finalize();

@@ -5,11 +5,13 @@ pub mod long {
     mod buffers;
     mod checkpoints;
     mod gate;
+    mod histories;
     mod joining;
     mod keepers;
     mod mishaps;
     mod moved_arrays;
     mod moves;
+    mod places;
     mod proof;
     mod resilient_loop;
     mod restarts;
