@@ -97,6 +97,8 @@
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
+- [output-after-a-commit](output-after-a-commit.md): where a stream stands after a recovery, and what no pass writes again.
+- [undo-logs](undo-logs.md): who applies one, and how parallel HDF5 has one. [Refusing its chunks](refusing-parallel-chunks.patch) was not enough.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
 - [finding-tests](finding-tests.md): how tests are named and marked, and the builds for contributors.
