@@ -50,6 +50,9 @@ void strike(const struct fault *fault, int keeper) {
     int is_keeper = keeper == getpid();
     if (!claim("struck", fault->index))
         return;
+    /* Any fault ends a job that has yet to come to the loop. */
+    if (!has_mark("entered", -1))
+        claim("ended", fault->index);
     if (!strcmp(fault->victim, "pause")) {
         claim("paused", keeper);
         kill(keeper, SIGSTOP), kill(getpid(), SIGSTOP);

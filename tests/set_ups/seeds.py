@@ -39,9 +39,6 @@ class Plan:
     def may_be_refused(self) -> bool:
         return self.has_older_run and not IN_PLACE.isdisjoint(self.kinds)
 
-    def jobs(self) -> int:
-        return 1 + sum(it.endswith(("job", "all")) for it in self.faults)
-
 
 def draw(seed: int) -> Plan:
     """A moment is a step, `s0` to `s2` for the parts of a later set-up, `timer` for some time in one, or `cN` for a call on the store.
