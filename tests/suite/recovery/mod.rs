@@ -15,6 +15,7 @@ pub mod long {
     mod restarts;
     mod rollback;
     mod saving;
+    mod set_aside;
     mod set_up;
     mod spare_identity;
     pub mod spares;

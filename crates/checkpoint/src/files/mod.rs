@@ -154,8 +154,9 @@ impl Checkpoints<'_> {
         comm.barrier()?;
         let (aside, added) = (Aside::read()?, setup.added().map_err(of_system)?);
         aside.check_mark()?;
-        let manifest = self.memory.image(self.latest.number, comm.rank()).and_then(manifest_of);
-        let mut manifest = course.found_here(manifest.unwrap_or_default(), start);
+        let image = self.memory.image(self.latest.number, comm.rank());
+        let is_own_job = image.is_some_and(|it| it.header.label.run == self.latest.run);
+        let mut manifest = course.found_here(image.and_then(manifest_of).unwrap_or_default(), start);
         if start.is_guarded() {
             unseen(|| aside.check_unchanged())
                 .and_then(|()| setup.prepare(&mut manifest, &first, &spared))
@@ -174,7 +175,7 @@ impl Checkpoints<'_> {
             comm.barrier()?;
             unseen(|| aside.refresh());
         }
-        setup.begin_steps(manifest, first, &spared).map_err(of_system)?;
+        setup.begin_steps(manifest, is_own_job, first, &spared).map_err(of_system)?;
         comm.barrier()?;
         unseen(|| {
             aside.tidy();
