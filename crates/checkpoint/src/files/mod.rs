@@ -176,6 +176,9 @@ impl Checkpoints<'_> {
             unseen(|| aside.refresh());
         }
         setup.begin_steps(manifest, is_own_job, first, &spared).map_err(of_system)?;
+        if shoal_program::files::has_placed_buffers() {
+            shoal::link::await_last_call(shoal_program::files::write_out_placed)?;
+        }
         comm.barrier()?;
         unseen(|| {
             aside.tidy();
