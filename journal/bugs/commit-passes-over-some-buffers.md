@@ -8,7 +8,7 @@ Cases: `commit_flushes_one_of_two_hdf5_files`, `python_commit_skips_frozen_files
 
 **Cause.** HDF5's files were told apart by the names that they were opened by. Python's collector does not list what `gc.freeze` has frozen. Any unit of flang's with the name `stdout` was taken for the standard one.
 
-**Fix.** HDF5's files go by their ids. Frozen objects are searched once for each freeze. Only units 0 and 6 are standard.
+**Fix.** Each of HDF5's files is flushed by its id, or else by those of all that is open in it. `H5Iget_file_id` would be quicker, but a static link leaves it out. Frozen objects are searched once for each freeze. Only units 0 and 6 are standard.
 
 **Test.** `a_commit_flushes_all_files_of_one_name` in [histories.rs](../../tests/suite/recovery/histories.rs), Python's in [buffers.rs](../../tests/suite/recovery/buffers.rs), and `a_commit_from_c_flushes_another_compilers_units_or_else_is_refused`.
 

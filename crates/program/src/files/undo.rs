@@ -57,6 +57,10 @@ static DEFINITIONS: &[&Import] = imports! {
     c"nc_close" => end_definition::<5>,
     c"nc_redef" => begin_definition,
     c"nc_redef" => begin_definition,
+    c"ncmpi_redef" => |_| {
+        IS_REDEFINED.store(true, Release);
+        None
+    },
 };
 
 thread_local! {
@@ -66,6 +70,7 @@ thread_local! {
     static WRITTEN: Cell<Option<RawFd>> = const { Cell::new(None) };
 }
 
+static IS_REDEFINED: AtomicBool = AtomicBool::new(false);
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 
 /// A file that has been written since it was last whole.
@@ -116,6 +121,11 @@ pub(super) fn watch() {
 /// Whether the steps of a resilient loop have begun.
 pub fn is_watched() -> bool {
     IS_WATCHED.load(Acquire)
+}
+
+/// Whether PnetCDF may have moved a file's records since the last commit.
+pub fn is_redefined() -> bool {
+    IS_REDEFINED.load(Acquire)
 }
 
 fn write_at(&mut [descriptor, _, bytes, offset, ..]: &mut Arguments) -> Option<isize> {
@@ -247,6 +257,7 @@ impl Torn {
 
 /// For a commit, which has flushed all files.
 pub(super) fn end_interval() -> io::Result<()> {
+    IS_REDEFINED.store(false, Release);
     state().young.clear();
     end_logs(|_| true)
 }
