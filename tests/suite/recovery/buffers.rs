@@ -106,6 +106,11 @@ fn other_threads_are_held_outside_a_library_and_notice_nothing() {
 }
 
 #[test]
+fn a_thread_may_wait_for_a_message_during_a_commit() {
+    assert_whole(&in_netcdf(), &["classic listening"]);
+}
+
+#[test]
 fn a_commit_is_refused_while_a_thread_stays_inside_the_library() {
     assert_failed(&run(&in_cpp(), "stuck"), "series: thread ");
 }
