@@ -77,6 +77,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A commit missed the units of a Fortran library that Python had loaded](commit-misses-the-units-of-a-loaded-fortran-library.md)
 - [A commit succeeded though it could not write out a Fortran unit](commit-overlooks-a-lost-fortran-write.md)
 - [A commit passed over three kinds of buffer](commit-passes-over-some-buffers.md)
+- [A commit ended the job because a thread waited in `MPI_Probe`](commit-refuses-a-thread-that-waits-in-mpi.md)
 - [A commit refused safe programs with windows](commit-refuses-a-safe-window-program.md)
 - [A commit skipped a file whose file system had failed](commit-skips-a-file-whose-disk-has-failed.md)
 - [A commit skipped a stream that another thread had locked](commit-skips-a-locked-stream.md)

@@ -103,10 +103,20 @@ fn a_classic_file_in_define_mode_is_refused() {
 
 #[test]
 fn a_parallel_file_goes_back_to_where_its_ranks_last_synced_it() {
-    // A commit refuses such a file if the program has no HDF5.
-    let source = format!("tests/programs/parallel_history.c -Wl,--no-as-needed {}", flags_of("hdf5"));
-    let (site, program) = (Site::new(), Program::fortran("parallel_history", &source));
-    let run = site.job("SHOAL_PROOF=off", &program, "").layout("3x1").run();
-    assert!(run.status.success() && !site.path(".history.h5.shoal-undo").exists(), "{run}");
-    assert_eq!(run.value("index"), "20", "{run}");
+    let pnetcdf = Program::fortran("libredefinition.so", "-shared -fPIC tests/programs/redefinition.c");
+    // A commit refuses such a file if the program lacks its library.
+    let libraries = format!(
+        "-Wl,--no-as-needed {} {} {}",
+        flags_of("hdf5"),
+        flags_of("netcdf"),
+        pnetcdf.path().display()
+    );
+    let program =
+        Program::fortran("parallel_history", &format!("tests/programs/parallel_history.c {libraries}"));
+    for format in ["", "netcdf"] {
+        let site = Site::new();
+        let run = site.job("SHOAL_PROOF=off", &program, format).layout("3x1").run();
+        assert!(run.status.success() && !site.path(".history.h5.shoal-undo").exists(), "{run}");
+        assert_eq!(run.value("index"), "20", "{run}");
+    }
 }
