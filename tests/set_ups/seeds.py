@@ -41,7 +41,8 @@ class Plan:
 
 
 def draw(seed: int) -> Plan:
-    """A moment is a step, `s0` to `s2` for the parts of a later set-up, `timer` for some time in one, or `cN` for a call on the store.
+    """A moment is a step, `s0` to `s2` for the parts of a later set-up, `timer` for some time in one,
+    or `cN` for a call on the store.
     A victim is the `model`, its `keeper`, the `job` by an abort, or `all` processes by SIGKILL. With `pause` the caller stops."""
     dice = random.Random(seed)
     is_python = dice.random() < 0.15
