@@ -1,7 +1,7 @@
 /* set_up_script: rank 0 writes the lines 1 to 30 to `series`, each at its place behind a header. There is a commit after every fifth.
  *
  * Rank 0 first does the words of BEFORE, before the loop, and then those of INSIDE, before its protect. It does those of AFTER behind
- * the protect. A word that ends in @N counts only in the Nth pass that the folder has seen.
+ * the protect. On rank 0, a word that ends in @N counts only in the Nth pass that the folder has seen.
  *
  *   open=MODE  opens the series as a stream       head    writes the header to that       close   closes it
  *   probe      opens it with r+, or else begins it          map     maps it for writing       count   adds one to the file `count`
@@ -114,7 +114,6 @@ int main(void) {
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(WORLD, &rank);
     while (rank == 0 && !is_first("pass", pass)) pass++;
-    MPI_Bcast(&pass, 1, MPI_INT, 0, WORLD);
     play("BEFORE");
     MPIX_Run_resilient(model, NULL);
     return MPI_Finalize();
