@@ -1,6 +1,7 @@
 //! In the resilient loop, a parallel HDF5 file has one [undo log](shoal_program::files::undo) for all its ranks.
 //!
-//! HDF5 writes it through MPI alone, and it is whole whenever HDF5 syncs or closes it.
+//! HDF5 writes it through MPI alone, and it is whole whenever HDF5 syncs or closes it. PnetCDF's file has a log only while
+//! its header may grow, which moves all records.
 
 use std::io;
 use std::ops::Range;
@@ -8,37 +9,41 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
-use shoal_program::files::undo::{UNDO_BLOCK_BYTES, is_watched};
+use shoal_program::files::undo::{UNDO_BLOCK_BYTES, is_redefined, is_watched};
 use shoal_program::files::undo_log::{self, block_of};
 
 /// One rank's part in that, for one file that it reads and writes.
 #[derive(Default)]
 pub struct Undo {
-    /// It is known once the file's first bytes are written.
-    is_hdf5: OnceLock<bool>,
+    /// The file's first bytes, once they are written.
+    magic: OnceLock<[u8; 3]>,
 }
+
+const HDF5: [u8; 3] = *b"\x89HD";
+const NETCDF: [u8; 3] = *b"CDF";
 
 fn path_of(file: BorrowedFd) -> io::Result<PathBuf> {
     std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
 }
 
 impl Undo {
-    fn is_hdf5(&self, file: BorrowedFd) -> bool {
-        let mut magic = [0; 4];
-        if self.is_hdf5.get().is_none() && rustix::io::pread(file, &mut magic, 0).is_ok() && magic != [0; 4] {
-            let _ = self.is_hdf5.set(magic == *b"\x89HDF");
+    fn magic(&self, file: BorrowedFd) -> [u8; 3] {
+        let mut magic = [0; 3];
+        if self.magic.get().is_none() && rustix::io::pread(file, &mut magic, 0) == Ok(3) && magic != [0; 3] {
+            let _ = self.magic.set(magic);
         }
-        self.is_hdf5.get() == Some(&true)
+        self.magic.get().copied().unwrap_or_default()
     }
 
     /// Logs what the `file` has in `range`, before that is written or cut off.
     pub fn keep(&self, file: BorrowedFd, range: Range<u64>) -> io::Result<()> {
-        if !is_watched() || !self.is_hdf5(file) {
+        let is_hdf5 = is_watched() && self.magic(file) == HDF5;
+        if !(is_hdf5 || is_redefined() && self.magic(file) == NETCDF) {
             return Ok(());
         }
         let bytes = rustix::fs::fstat(file)?.st_size as u64;
         let (end, is_cut) = (range.end.min(bytes), range.end == u64::MAX);
-        if range.start >= end || !is_cut && is_blank(file, range.start..end)? {
+        if range.start >= end || is_hdf5 && !is_cut && is_blank(file, range.start..end)? {
             return Ok(());
         }
         let Some(log) = undo_log::open(&path_of(file)?, file, bytes, true)? else { return Ok(()) };
@@ -52,7 +57,7 @@ impl Undo {
 
     /// For one rank, once all have synced the `file`, and before any writes it again. The same goes for one that is emptied.
     pub fn end(&self, file: BorrowedFd) -> io::Result<()> {
-        if self.is_hdf5(file) { undo_log::remove(&path_of(file)?) } else { Ok(()) }
+        if [HDF5, NETCDF].contains(&self.magic(file)) { undo_log::remove(&path_of(file)?) } else { Ok(()) }
     }
 }
 

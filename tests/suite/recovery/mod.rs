@@ -5,11 +5,14 @@ pub mod long {
     mod buffers;
     mod checkpoints;
     mod gate;
+    mod histories;
     mod joining;
     mod keepers;
     mod mishaps;
     mod moved_arrays;
     mod moves;
+    mod placement;
+    mod places;
     mod proof;
     mod resilient_loop;
     mod restarts;

@@ -67,7 +67,11 @@ fn the_models_own_set_up_may_begin_its_series_in_any_way() {
 
 #[test]
 fn a_series_outlives_the_commands_of_a_spare_and_of_a_job_that_resumes() {
-    for script in ["echo head > series", "rm -f ./series*; echo head 1<> series", "find . -name series -delete; echo head >> series"] {
+    for script in [
+        "echo head > series",
+        "rm -f ./series*; echo head 1<> series",
+        "find . -name series -delete; echo head >> series",
+    ] {
         outlives_all("BEFORE=sh=../begin", &format!("echo '{script}' > ../begin"), |_, _| ());
     }
 }
@@ -86,7 +90,11 @@ fn no_list_of_files_has_a_bound() {
     let site = Site::new();
     site.shell("echo 'rm -rf plots; mkdir plots' > clear");
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let settings = format!("BEFORE=cd={};sh={};open=w;head PLOTS=1000 AT=6", folder.path().display(), site.path("clear").display());
+    let settings = format!(
+        "BEFORE=cd={};sh={};open=w;head PLOTS=1000 AT=6",
+        folder.path().display(),
+        site.path("clear").display()
+    );
     let run = job(&site, &settings).run();
     assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
     assert_eq!(fs::read_dir(folder.path().join("plots")).unwrap().count(), 30_000);
@@ -114,7 +122,9 @@ fn a_counter_goes_up_once_in_each_job() {
 #[test]
 fn the_last_runs_series_is_moved_away_once() {
     for words in ["move=series,old;open=w;head", "move=series,old;open=w;head;close"] {
-        outlives_all(&format!("BEFORE={words}"), "echo last > series", |site, _| assert_eq!(read(site, "old"), "last\n"));
+        outlives_all(&format!("BEFORE={words}"), "echo last > series", |site, _| {
+            assert_eq!(read(site, "old"), "last\n")
+        });
     }
 }
 
@@ -142,7 +152,11 @@ fn a_job_that_ends_in_its_set_up_puts_the_files_back_and_keeps_what_that_has_sai
         let site = stopped("BEFORE=sh=/dev/null;open=w;head");
         site.shell("echo 'echo no input > series' > complain");
         let run = job(&site, &format!("BEFORE=sh=complain;{ending} SHOAL_RESUME=on")).run();
-        assert_eq!([read(&site, "series"), read(&site, "series.set-up")], [series(17), "no input\n".into()], "{run}");
+        assert_eq!(
+            [read(&site, "series"), read(&site, "series.set-up")],
+            [series(17), "no input\n".into()],
+            "{run}"
+        );
         assert!(run.stderr.contains("series.set-up") && strays(site.path("")).len() == 1, "{run}");
     }
     let site = stopped(BEGINS);
@@ -166,10 +180,14 @@ fn the_next_job_puts_back_what_a_killed_one_has_left_but_not_what_a_living_one_h
         let [signpost] = &*strays(site.path("")) else { panic!("there is not one signpost") };
         let note = read(&site, signpost);
         let store = PathBuf::from(note.lines().find_map(|it| it.strip_prefix("Store: ")).unwrap());
-        assert!(note.contains("Nothing is lost") && fs::read_to_string(store.join("README")).unwrap() == note);
+        assert!(
+            note.contains("Nothing is lost") && fs::read_to_string(store.join("README")).unwrap() == note
+        );
         assert!(!store.to_str().unwrap().contains("/.shoal"), "{note}");
 
-        let idle = |settings: &str| job(&site, &format!("{settings} BEFORE=quit")).out_of_turn(Duration::from_secs(300)).run();
+        let idle = |settings: &str| {
+            job(&site, &format!("{settings} BEFORE=quit")).out_of_turn(Duration::from_secs(300)).run()
+        };
         assert!(idle("SHOAL_CHECKPOINT_DIR=").status.success() && store.exists());
 
         let all = descendants(hanging.pid());
@@ -195,7 +213,9 @@ fn a_set_up_that_could_not_be_repeated_is_refused_in_its_first_pass() {
         ("sh=begin;directory=other", "series: the set-up writes it, and only then sets SHOAL_CHECKPOINT_DIR"),
     ] {
         let site = Site::new();
-        site.shell("echo last > series; mkdir input; echo 'rm -r saved' > clear; echo 'echo head > series' > begin");
+        site.shell(
+            "echo last > series; mkdir input; echo 'rm -r saved' > clear; echo 'echo head > series' > begin",
+        );
         let run = job(&site, &format!("BEFORE={words}")).run();
         assert_failed(&run, cause);
         assert!(!site.path("../fault-0").exists(), "{run}");
@@ -204,7 +224,9 @@ fn a_set_up_that_could_not_be_repeated_is_refused_in_its_first_pass() {
 
 #[test]
 fn a_program_may_set_its_directory_before_it_writes_a_file() {
-    outlives_all("SHOAL_CHECKPOINT_DIR= BEFORE=directory=own INSIDE=open=w;head", "", |site, _| assert!(site.path("own").exists()));
+    outlives_all("SHOAL_CHECKPOINT_DIR= BEFORE=directory=own INSIDE=open=w;head", "", |site, _| {
+        assert!(site.path("own").exists())
+    });
 }
 
 #[test]
@@ -213,7 +235,8 @@ fn a_job_finds_its_series_wherever_it_starts_and_wherever_the_run_has_gone() {
     site.shell("mkdir one two run");
     let [saved, run] = ["saved", "run"].map(|it| site.path(it).display().to_string());
     let from = |folder: &str, more: &str| {
-        let settings = format!("-C {} MARKS={run} SHOAL_CHECKPOINT_DIR={saved} {more}", site.path(folder).display());
+        let settings =
+            format!("-C {} MARKS={run} SHOAL_CHECKPOINT_DIR={saved} {more}", site.path(folder).display());
         job(&site, &format!("{settings} BEFORE=cd={run};open=w;head")).run()
     };
     assert_failed(&from("one", "FATE=stop"), "MPI_Abort");
@@ -230,7 +253,10 @@ fn a_job_finds_its_series_wherever_it_starts_and_wherever_the_run_has_gone() {
 fn records_that_another_program_has_taken_are_missed() {
     let site = stopped(BEGINS);
     site.shell("truncate -s 11 series");
-    assert_failed(&job(&site, &format!("{BEGINS} SHOAL_RESUME=on")).run(), "series had 50 bytes at the checkpoint");
+    assert_failed(
+        &job(&site, &format!("{BEGINS} SHOAL_RESUME=on")).run(),
+        "series had 50 bytes at the checkpoint",
+    );
 
     let site = Site::new();
     site.shell("echo 'rm series; kill -9 $PPID $(ps -o ppid= $PPID)' > lose");
@@ -248,7 +274,10 @@ fn a_log_that_was_archived_begins_again() {
 #[test]
 fn a_model_that_empties_its_series_after_its_protects_is_stopped_in_time() {
     let site = Site::new();
-    assert_failed(&job(&site, "AFTER=open=w;head VICTIM=0").run(), "series: the model empties it after its protects");
+    assert_failed(
+        &job(&site, "AFTER=open=w;head VICTIM=0").run(),
+        "series: the model empties it after its protects",
+    );
     assert_eq!(read(&site, "series"), series(17));
 }
 
@@ -259,7 +288,10 @@ fn the_output_of_each_release_stays_whole_in_a_job_that_resumes() {
         let stored = repository().join("tests/stored/with-files");
         site.shell(&format!("cp -r {}/{release}/. . && chmod -R u+w .", stored.display()));
         let run = job(&site, &format!("{BEGINS} SHOAL_RESUME=on AT=22")).run();
-        assert!(run.stderr.contains("is read from") && run.stderr.contains("going on from"), "{release}: {run}");
+        assert!(
+            run.stderr.contains("is read from") && run.stderr.contains("going on from"),
+            "{release}: {run}"
+        );
         assert_whole(&site, &run);
     }
 }
@@ -269,7 +301,10 @@ fn a_file_that_an_old_checkpoint_may_need_is_not_given_up() {
     let site = Site::new();
     let stored = repository().join("tests/stored/with-files/version-2");
     site.shell(&format!("cp -r {}/. . && chmod -R u+w . && sed -i s/head/last/ series", stored.display()));
-    assert_failed(&job(&site, &format!("{BEGINS} SHOAL_RESUME=on")).run(), "series: the checkpoint is of a release that listed no files");
+    assert_failed(
+        &job(&site, &format!("{BEGINS} SHOAL_RESUME=on")).run(),
+        "series: the checkpoint is of a release that listed no files",
+    );
     assert_eq!(read(&site, "series"), series(17).replace("head", "last"));
 }
 
@@ -281,7 +316,11 @@ fn a_user_who_is_not_root_has_a_private_store() {
     let site = Site::new();
     let (prefix, model) = (built("prefix", "make"), Program::test("set_up_script"));
     // The build may be where nobody else can reach it.
-    site.shell(&format!("cp {}/bin/shoal {0}/lib/libmpi_abi.so.1 {} ..", prefix.display(), model.path().display()));
+    site.shell(&format!(
+        "cp {}/bin/shoal {0}/lib/libmpi_abi.so.1 {} ..",
+        prefix.display(),
+        model.path().display()
+    ));
     site.shell("echo 'stat -c %a%U $(sed -n \"s/^Store: //p\" shoal-set-aside-*) > mode' > look; chmod 755 ..; chown -R nobody ..");
     let user = "setpriv --reuid=nobody --regid=nogroup --clear-groups";
     site.shell(&format!("timeout 60 env LD_LIBRARY_PATH=.. VICTIM=0 FATE=lose '{BEGINS};sh=look@2' {user} ../shoal run --layout 3x1 --spares 1 -- ../set_up_script"));
@@ -294,19 +333,34 @@ fn a_series_outlives_the_rules_of_nfs_and_a_file_system_without_links() {
     if !geteuid().is_root() || fs::File::open("/dev/fuse").is_err() {
         return eprintln!("skipped: it needs root and FUSE");
     }
-    let client = Program::fortran("nfs_client", "-I/usr/include/fuse3 -Wl,--no-as-needed -lfuse3 tests/programs/nfs_client.c");
+    let client = Program::fortran(
+        "nfs_client",
+        "-I/usr/include/fuse3 -Wl,--no-as-needed -lfuse3 tests/programs/nfs_client.c",
+    );
     let model = Program::test("set_up_script");
     for links in ["", "NO_LINKS=1"] {
-        for (words, fate) in [("open=w;head", "crash"), ("sh=../begin", "crash"), ("sh=../begin;open=r+", "lose"), ("probe", "stop")] {
+        for (words, fate) in [
+            ("open=w;head", "crash"),
+            ("sh=../begin", "crash"),
+            ("sh=../begin;open=r+", "lose"),
+            ("probe", "stop"),
+        ] {
             let site = Site::new();
             site.shell("mkdir -p server/run mount; echo 'echo head > series' > server/begin");
-            let settings = format!("{links} MARKS={} BEFORE={words} VICTIM=0 FATE={fate} SHOAL_RESUME=on", site.path("").display());
+            let settings = format!(
+                "{links} MARKS={} BEFORE={words} VICTIM=0 FATE={fate} SHOAL_RESUME=on",
+                site.path("").display()
+            );
             let arguments = format!("server {} {}", site.path("mount").display(), model.path().display());
             let job = site.job(&settings, &client, &arguments).layout("3x1").options("--spares 1");
             let run = Some(job.run()).filter(|_| fate != "stop").unwrap_or_else(|| job.run());
             assert!(run.status.success(), "{settings}: {run}");
             assert_eq!(read(&site, "server/run/series"), series(30), "{settings}: {run}");
-            assert_eq!([strays(site.path("server")), strays(site.path("server/run"))].concat(), [""; 0], "{settings}");
+            assert_eq!(
+                [strays(site.path("server")), strays(site.path("server/run"))].concat(),
+                [""; 0],
+                "{settings}"
+            );
         }
     }
 }
