@@ -428,6 +428,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery did not close unit 6](recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](recovery-loops.md)
 - [A recovery moved the descriptor of a classic NetCDF file](recovery-moves-netcdfs-descriptor.md)
+- [A recovery rewound the pointers of an MPI file](recovery-rewinds-an-mpi-files-pointers.md)
 - [A recovery rewound a stream under its reader](recovery-rewinds-a-stream.md)
 - [A recovery dropped what Fortran had read ahead of a pipe](recovery_drops_fortrans_buffered_input.md)
 - [A recovery moved the writes of a stream by a gigabyte](recovery_parks_a_stream_that_grew_its_own_file.md)

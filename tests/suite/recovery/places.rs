@@ -48,6 +48,13 @@ fn a_stream_unit_keeps_its_place_even_if_it_can_only_be_written() {
 }
 
 #[test]
+fn an_mpi_file_is_written_from_its_pointers_at_the_checkpoint() {
+    for habit in ["points", "orders", "shares"] {
+        assert_as_without_a_fault(&in_c(), habit);
+    }
+}
+
+#[test]
 fn a_direct_unit_can_read_its_committed_records() {
     assert_as_without_a_fault(&in_fortran(), "recalls");
 }

@@ -157,6 +157,7 @@ impl Checkpoints<'_> {
         let image = self.memory.image(self.latest.number, comm.rank());
         let is_own_job = image.is_some_and(|it| it.header.label.run == self.latest.run);
         let mut manifest = course.found_here(image.and_then(manifest_of).unwrap_or_default(), start);
+        self.pointers = std::mem::take(&mut manifest.pointers);
         if start.is_guarded() {
             unseen(|| aside.check_unchanged())
                 .and_then(|()| setup.prepare(&mut manifest, &first, &spared))

@@ -49,6 +49,8 @@ struct State {
     pointer: OwnPointer,
     tuning: Tuning,
     is_atomic: bool,
+    /// Whether this rank has written at its own pointer, and at the shared one.
+    has_written_at: [bool; 2],
 }
 
 impl File {

@@ -116,7 +116,8 @@ pub(super) fn if_pass_is_free(work: impl FnOnce(&mut Checkpoints<'static>, &Prot
 
 /// A rank that went on would step with the run's files aside.
 pub(super) fn end_setup(checkpoints: &mut Checkpoints) -> Result {
-    checkpoints.end_setup().map_err(|error| match Error::from(error) {
+    let ended = checkpoints.end_setup().map_err(Error::from);
+    ended.and_then(|()| io::restore_pointers(&mut checkpoints.pointers)).map_err(|error| match error {
         error if error.failure().is_some() => error,
         error => error.made_fatal("the other ranks wait in their first protect"),
     })
@@ -128,6 +129,7 @@ pub fn checkpoint_commit() -> Result {
         let mut commit = || -> Result {
             let regions = arrays.regions()?;
             check_at_rest()?;
+            checkpoints.pointers = io::pointers();
             if !arrays.is_any_in_a_window() {
                 checkpoints.before_commit(&regions);
             }
