@@ -106,8 +106,8 @@ pub const CLOCK_TICK: Duration = Duration::from_millis(10);
 /// How far a file server's clock may be behind this machine's.
 pub const CLOCK_SKEW: Duration = Duration::from_secs(600);
 
-/// How much of an output is read, to see whether it has a hole where its records were.
-pub const HOLE_BYTES: u64 = 64 << 10;
+/// How much of an output is read, to see whether it still has its committed records.
+pub const COMPARED_BYTES: u64 = 64 << 10;
 
 /// A set-up that rewrites an older file may read it first, as with a counter. It gets a copy, if the file is no longer than this.
 pub const COPIED_FILE_BYTES: u64 = 16 << 20;

@@ -129,6 +129,18 @@ fn the_last_runs_series_is_moved_away_once() {
 }
 
 #[test]
+fn a_private_series_keeps_its_inode_and_its_mode() {
+    for step in [3, 17] {
+        let site = Site::new();
+        site.shell(
+            "echo last > series; chmod 600 series; ln series link; echo 'stat -c %a series > mode' > look",
+        );
+        assert_whole(&site, &job(&site, &format!("{BEGINS};sh=look@2 AT={step}")).run());
+        assert_eq!([read(&site, "link"), read(&site, "mode")], [series(30), "600\n".into()]);
+    }
+}
+
+#[test]
 fn a_fault_before_the_jobs_first_protect_is_outlived() {
     let begins = "move=series,old;open=wx;head";
     for settings in [

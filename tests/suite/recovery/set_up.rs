@@ -39,7 +39,7 @@ fn each_habit_outlives(settings: &str, options: &str) {
 }
 
 #[test]
-fn a_file_that_another_process_has_mapped_stays_shared_with_a_repeated_set_up() {
+fn a_file_that_another_process_has_mapped_is_shared_again_after_a_repeated_set_up() {
     let (site, model) = (Site::new(), Program::test("shared_board"));
     fs::write(site.path("board"), [0; 4]).unwrap();
     let script =
@@ -121,9 +121,9 @@ fn a_series_outlives_a_job_that_resumes_and_one_that_is_refused() {
 
 #[test]
 fn a_set_up_may_again_make_the_names_that_must_not_be_there() {
-    for settings in ["", "AT=3", "VICTIM=0"] {
+    for settings in ["", "AT=3", "VICTIM=0", "VICTIM=0 FATE=keeper"] {
         let site = Site::new();
-        assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", ""));
+        assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", "--spares 1"));
     }
 }
 

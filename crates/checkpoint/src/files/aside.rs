@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ use crate::announce;
 use crate::disk::Disk;
 use crate::error::{Result, fail};
 use crate::ledger::Record;
+use crate::limits::{DISK_TURN, DYING_JOB_TIME};
 
 /// Begins the names under which a keeper has its [holds](Root::hold).
 const HOLD: &str = "files-hold-";
@@ -52,11 +54,15 @@ pub struct Aside {
 #[derive(Default)]
 struct Wish {
     is_linked: bool,
+    /// A disk that is full, or has no links, must not keep a job from resuming.
+    is_dispensable: bool,
     /// For if any list has it linked.
     part: Option<Part>,
-    /// For if none has, or the run starts afresh.
-    afresh: Option<Part>,
+    /// The steps have kept nothing in it, unless some list has it linked and there is a checkpoint. The set-up has this origin.
+    afresh: Option<Origin>,
 }
+
+type Wishes = BTreeMap<PathBuf, Wish>;
 
 /// Fills in `start`. All ranks call it: the keepers, or else models that have set their own directory.
 pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Result {
@@ -86,24 +92,15 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     }
     aside.save()?;
     if start.is_guarded() {
-        for manifest in &lists.manifests {
-            let store = Store { home: manifest.home.clone(), ..start.store.clone() };
-            let paths =
-                manifest.outputs.keys().flat_map(|it| [path_of(it), path_from(manifest.home.as_ref(), it)]);
-            let folders = folders_of(paths);
-            [&store, &start.store]
-                .into_iter()
-                .try_for_each(|it| sweep(it, it.all_above(&folders), false))
-                .map_err(of_system)?;
-        }
+        lists.manifests.iter().try_for_each(|it| reclaim(it, &start.store))?;
         comm.barrier()?;
-        let mut wishes = BTreeMap::new();
-        let is_old = !start.has_stepped && lists.manifests.iter().all(|it| it.home.is_empty());
+        let mut wishes = Wishes::new();
         // A set-up that clears the checkpoints' folder is refused in its first pass, but earlier releases did not see to that.
-        let checkpoint = match own.origin().zip(start.store.disk.clone()).filter(|_| is_old) {
-            Some((origin, disk)) => Disk(disk.into()).files_of(origin, comm.rank()),
-            None => Vec::new(),
-        };
+        let is_old = !start.has_stepped && lists.manifests.iter().all(|it| it.home.is_empty());
+        if let Some((origin, disk)) = own.origin().zip(start.store.disk.clone()).filter(|_| is_old) {
+            let wish = |path| (path, Wish { is_linked: true, is_dispensable: true, ..Wish::default() });
+            wishes.extend(Disk(disk.into()).files_of(origin, comm.rank()).into_iter().map(wish));
+        }
         for manifest in lists.manifests.into_iter().map(|it| own.found_here(it, start)) {
             if !start.is_repeated {
                 check_whole(&manifest)?;
@@ -116,7 +113,7 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
         {
             wish_for_set_up(&mut wishes, deeds, start, true);
         }
-        aside.carry_out(comm, &wishes, &checkpoint, start)?;
+        aside.carry_out(comm, &wishes, start)?;
         await_tick(std::iter::empty::<&Path>());
     }
     start.began_ns = now_ns();
@@ -141,6 +138,33 @@ fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, is_ending: bool) 
         }
     }
     Ok(())
+}
+
+/// Gets the outputs of a `manifest` back from any store that they are still in, as on this node's own disk.
+fn reclaim(manifest: &Manifest, store: &Store) -> Result {
+    let (earlier, began) = (Store { home: manifest.home.clone(), ..store.clone() }, Instant::now());
+    let paths = manifest.outputs.keys().flat_map(|it| [path_of(it), path_from(manifest.home.as_ref(), it)]);
+    let paths = BTreeSet::from_iter(paths.filter(|it| it.is_absolute()));
+    let folders = folders_of(&paths);
+    loop {
+        for store in [&earlier, store].into_iter().filter(|it| !it.home.is_empty() && !paths.is_empty()) {
+            sweep(store, store.all_above(&folders), false).map_err(of_system)?;
+        }
+        let others = store.all_above(&folders).into_iter().filter(|it| !store.has_used(it));
+        let mut taken = others.filter_map(|root| {
+            Some((manifest.outputs.keys().map(path_of).find(|it| root.find(it).is_some())?, root))
+        });
+        match taken.next() {
+            Some((path, root)) if began.elapsed() > DYING_JOB_TIME => fail!(
+                Checkpoint,
+                "another job has set {} aside; wait for its end, or if it has ended, see the README in {}",
+                path.display(),
+                root.path().display()
+            ),
+            Some(_) => std::thread::sleep(DISK_TURN),
+            None => return Ok(()),
+        }
+    }
 }
 
 fn make_mark(directory: &Path, job: u64) -> io::Result<PathBuf> {
@@ -171,7 +195,7 @@ fn check_whole(manifest: &Manifest) -> Result {
     Ok(())
 }
 
-fn wish_for_checkpoint(wishes: &mut BTreeMap<PathBuf, Wish>, manifest: &Manifest, start: &Start) {
+fn wish_for_checkpoint(wishes: &mut Wishes, manifest: &Manifest, start: &Start) {
     let grown = manifest.idle.iter().filter(|&(name, &bytes)| Stamp::of(path_of(name)).bytes > bytes);
     for (name, _) in manifest.outputs.iter().chain(grown).filter(|_| start.has_checkpoint) {
         wishes.entry(path_of(name)).or_default().is_linked = true;
@@ -180,7 +204,7 @@ fn wish_for_checkpoint(wishes: &mut BTreeMap<PathBuf, Wish>, manifest: &Manifest
 }
 
 /// What the set-up of this very job has begun comes back too. A job that resumes makes its own, as under any MPI.
-fn wish_for_set_up(wishes: &mut BTreeMap<PathBuf, Wish>, deeds: &Deeds, start: &Start, is_own: bool) {
+fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bool) {
     let found = deeds.found.iter().map(|name| (name, None));
     for (name, origin) in deeds.begun.iter().map(|(name, &it)| (name, Some(it))).chain(found) {
         let (wish, is_missed) = (wishes.entry(path_of(name)).or_default(), deeds.missed.contains(name));
@@ -199,9 +223,47 @@ fn wish_for_set_up(wishes: &mut BTreeMap<PathBuf, Wish>, deeds: &Deeds, start: &
         };
         wish.part = Some(wish.part.map_or(part, |it| it.min(part)));
         if is_own && is_afresh {
-            wish.afresh = Some(if origin == Some(Origin::Made) { Part::Made } else { Part::Emptied });
+            wish.afresh = origin;
         }
     }
+}
+
+/// Gives the files their second names, and returns the root of each that may have to be moved.
+fn link<'a>(wishes: &'a Wishes, store: &Store) -> io::Result<BTreeMap<&'a PathBuf, Root>> {
+    let (mut own, mut held) = (BTreeMap::new(), BTreeSet::new());
+    for (path, wish) in wishes.iter().filter(|it| it.1.is_linked || it.1.afresh == Some(Origin::Made)) {
+        if !path.symlink_metadata().is_ok_and(|it| it.is_file()) {
+            continue;
+        }
+        if wish.is_linked {
+            mend(path, store.job)?;
+        }
+        let root = match store.admit(path, wish.is_linked) {
+            Ok(Some(root)) => root,
+            Err(cause) if !wish.is_dispensable => return Err(cannot_keep(path, cause)),
+            _ => continue,
+        };
+        if held.insert(root.clone())
+            && let Some(file) = root.hold()
+        {
+            shelf::put(&format!("{HOLD}{}", held.len()), &file)?;
+        }
+        own.insert(path, root);
+    }
+    Ok(own)
+}
+
+/// For when all keepers have linked their files. Where a file system has no links, a file can only be moved.
+fn put_in_force(own: &BTreeMap<&PathBuf, Root>, wishes: &Wishes) -> io::Result<()> {
+    for root in BTreeSet::from_iter(own.values()) {
+        root.put_in_force(&folders_of(own.iter().filter(|it| it.1 == root).map(|it| it.0)))?;
+    }
+    for (path, root, wish) in own.iter().map(|(&path, root)| (path, root, &wishes[path])) {
+        if wish.is_linked && !wish.is_dispensable && root.find(path).is_none() {
+            root.hide(path, wish.part.unwrap_or(Part::Found)).map_err(|cause| cannot_keep(path, cause))?;
+        }
+    }
+    Ok(())
 }
 
 impl Aside {
@@ -224,80 +286,48 @@ impl Aside {
         self.folders.iter().map(Into::into).collect()
     }
 
-    fn carry_out(
-        &mut self,
-        comm: &Communicator,
-        wishes: &BTreeMap<PathBuf, Wish>,
-        checkpoint: &[PathBuf],
-        start: &Start,
-    ) -> Result {
-        let (store, mut roots, mut own) = (&start.store, BTreeMap::new(), BTreeMap::new());
-        self.files = wishes.keys().chain(checkpoint).map(|it| (it.into(), None)).collect();
-        self.folders = folders_of(self.files.keys()).into_iter().map(Into::into).collect();
+    fn carry_out(&mut self, comm: &Communicator, wishes: &Wishes, start: &Start) -> Result {
+        let store = &start.store;
+        self.files = wishes.keys().map(|it| (it.into(), None)).collect();
+        self.folders = folders_of(wishes.keys()).into_iter().map(Into::into).collect();
         self.save()?;
-        let wanted = wishes.iter().filter(|(path, wish)| {
-            (wish.is_linked || wish.afresh.is_some()) && path.symlink_metadata().is_ok_and(|it| it.is_file())
-        });
-        for (path, is_linked) in
-            wanted.map(|(path, wish)| (path, wish.is_linked)).chain(checkpoint.iter().map(|it| (it, true)))
-        {
-            let mut admit = || -> io::Result<()> {
-                if is_linked {
-                    mend(path, store.job)?;
-                }
-                let Some(root) = store.admit(path, is_linked).map_err(|cause| cannot_keep(path, cause))?
-                else {
-                    return Ok(());
-                };
-                if !roots.contains_key(&root) {
-                    root.hold()
-                        .map_or(Ok(()), |file| shelf::put(&format!("{HOLD}{}", roots.len()), &file))?;
-                }
-                roots
-                    .entry(root.clone())
-                    .or_insert_with(BTreeSet::new)
-                    .extend(path.parent().map(Path::to_owned));
-                own.insert(path, root);
-                Ok(())
-            };
-            // A full disk must not keep a job from resuming.
-            admit()
-                .or_else(|cause| if checkpoint.contains(path) { Ok(()) } else { Err(of_system(cause)) })?;
-        }
+        store.refresh(&self.folders());
+        let own = link(wishes, store).map_err(of_system)?;
         comm.barrier()?;
-        roots.iter().try_for_each(|(root, folders)| root.put_in_force(folders)).map_err(of_system)?;
-        // Where a file system has no links, a file can only be moved.
-        for (path, wish) in wishes.iter().filter(|it| it.1.is_linked) {
-            if let Some(root) = own.get(path).filter(|root| root.find(path).is_none()) {
-                root.hide(path, wish.part.unwrap_or(Part::Found))
-                    .map_err(|cause| of_system(cannot_keep(path, cause)))?;
+        put_in_force(&own, wishes).map_err(of_system)?;
+        comm.barrier()?;
+        store.refresh(&self.folders());
+        let (mut moves, mut emptied) = (Vec::new(), Vec::new());
+        for (path, wish) in wishes {
+            let kept = store.roots_above(&path.with_file_name("")).find(|root| root.find(path).is_some());
+            match (kept, wish.afresh) {
+                (Some(root), Some(Origin::Emptied)) if !start.has_checkpoint => emptied.push((path, root)),
+                (Some(root), afresh) if start.has_checkpoint || afresh.is_none() => {
+                    moves.extend(wish.part.map(|it| (path, root, it)))
+                }
+                (_, Some(Origin::Made)) => {
+                    moves.extend(own.get(path).map(|root| (path, root.clone(), Part::Made)))
+                }
+                _ => {}
             }
         }
         comm.barrier()?;
-        store.refresh(&self.folders());
-        let mut moves = Vec::new();
-        for (path, wish) in wishes.iter().filter(|it| it.1.part.is_some()) {
-            let keeper = store.roots_above(&path.with_file_name("")).find(|root| root.find(path).is_some());
-            let kept = keeper.zip(wish.part).filter(|_| start.has_checkpoint || wish.afresh.is_none());
-            moves.extend(
-                kept.or(own.get(path).cloned().zip(wish.afresh)).map(|(root, part)| (path, root, part)),
-            );
-        }
+        // The set-up empties such a file again, so it stays where it is, whatever another rank has added to it.
+        emptied.iter().try_for_each(|(path, root)| root.unlink(path)).map_err(of_system)?;
         // Where ranks differ on a file, the earliest part counts.
         for parts in [Part::Made..=Part::Missed, Part::Begun..=Part::Begun, Part::Extended..=Part::Found] {
             comm.barrier()?;
+            store.refresh(&folders_of(moves.iter().filter(|it| parts.contains(&it.2)).map(|it| it.0)));
             for (path, root, part) in moves.iter().filter(|it| parts.contains(&it.2)) {
-                root.hide(path, *part).map_err(|cause| of_system(cannot_keep(path, cause)))?;
+                if *part == Part::Made || root.find(path).is_some() {
+                    root.hide(path, *part).map_err(|cause| of_system(cannot_keep(path, cause)))?;
+                }
             }
         }
         comm.barrier()?;
         if comm.layout().local_of(comm.rank()) == 0 {
-            let hidden = store
-                .all_above(&self.folders())
-                .into_iter()
-                .filter(|it| store.has_used(it))
-                .flat_map(|it| it.hidden());
-            self.folders.extend(folders_of(hidden).into_iter().map(Into::into));
+            let roots = store.all_above(&self.folders()).into_iter().filter(|it| store.has_used(it));
+            self.folders.extend(folders_of(roots.flat_map(|it| it.hidden())).into_iter().map(Into::into));
         }
         store.refresh(&self.folders());
         for (path, stamp) in &mut self.files {

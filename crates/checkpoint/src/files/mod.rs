@@ -31,6 +31,7 @@ use crate::error::{Error, ErrorKind, Result, fail};
 use crate::first_rank;
 use crate::inventory::route_home;
 use crate::ledger::Record;
+use crate::partners::Partners;
 
 /// The name under which an image has the [`Manifest`](shoal_program::files::Manifest). No name in C can begin so.
 pub const MANIFEST: &str = "\0files";
@@ -60,6 +61,12 @@ pub fn prepare_pass(comm: &Communicator, moment: Moment) -> Result<Start> {
         file.read_exact_at(&mut log, 0)?;
         let deeds = Deeds::of_log(&log, &run_name(comm.job_id())).map_err(of_system)?;
         Record::<HeldDeeds>::open(HELD_DEEDS)?.change(|it| it.entry(comm.rank()).or_default().add(deeds))?;
+    }
+    if moment.is_repeated {
+        let (mut held, me) = (Record::<HeldDeeds>::open(HELD_DEEDS)?, comm.rank());
+        let (to, from) = route_home(comm, !held.contains_key(&me), held.keys().copied())?;
+        trade(comm, &mut held, &Vec::from_iter(to.into_iter().map(|it| (it, it))), from.map(|it| (me, it)))?;
+        copy_to_partner(comm, &mut held, &Partners::choose(comm, settings.rack_or_switches().as_deref())?)?;
     }
     let disk = settings.checkpoint_directory.map(|it| HOME.join(it).into());
     let store = Store { job: comm.job_id(), pass: moment.pass, home: HOME.clone().into(), disk };
@@ -95,7 +102,7 @@ pub fn enter_loop(comm: &Communicator) -> Result {
         Record::<Course>::open(Course::NAME)?
             .change(|it| *it = Course { programs_directory, settings: own, choice: None, ..course })?;
         unseen(|| set_aside(comm, &mut start, settings.resume))?;
-        start::set(start);
+        start::set(Start { began_ns: start::get().began_ns, ..start });
     } else if let Some(old) =
         course.settings[0].as_ref().filter(|_| comm.rank() == 0 && course.choice.is_none())
         && env::current_dir().is_ok_and(|it| it != *HOME)
@@ -117,20 +124,10 @@ impl Checkpoints<'_> {
     pub(crate) fn share_deeds(&mut self, new: Deeds, is_ended: bool) -> Result<Deeds> {
         let (comm, me, start) = (&self.comm, self.comm.rank(), start::get());
         let mut held = Record::<HeldDeeds>::open(HELD_DEEDS)?;
-        if start.is_repeated && !is_ended {
-            let (to, from) = route_home(comm, !held.contains_key(&me), held.keys().copied())?;
-            trade(
-                comm,
-                &mut held,
-                &Vec::from_iter(to.into_iter().map(|it| (it, it))),
-                from.map(|it| (me, it)),
-            )?;
-        }
         if !start.has_stepped || is_ended && !held.contains_key(&me) {
             held.change(|it| it.entry(me).or_default().add(new))?;
         }
-        let to = Some((me, self.partners.of(me))).filter(|it| it.1 != me);
-        trade(comm, &mut held, to.as_slice(), self.partners.wards_of(me).map(|it| (it, it)))?;
+        copy_to_partner(comm, &mut held, &self.partners)?;
         Ok(held.get(&me).cloned().unwrap_or_default())
     }
 
@@ -186,6 +183,12 @@ impl Checkpoints<'_> {
         });
         Ok(Aside::take().map(drop)?)
     }
+}
+
+/// All ranks call it.
+fn copy_to_partner(comm: &Communicator, held: &mut Record<HeldDeeds>, partners: &Partners) -> Result {
+    let to = Some((comm.rank(), partners.of(comm.rank()))).filter(|it| it.0 != it.1);
+    trade(comm, held, to.as_slice(), partners.wards_of(comm.rank()).map(|it| (it, it)))
 }
 
 /// Sends and receives the deeds of some ranks, each of which comes with its peer. All those call it.

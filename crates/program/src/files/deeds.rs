@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::calls::resolve;
 use super::changes::{self, Change};
-use super::manifest::{name_of, path_of};
+use super::manifest::{HOME, name_of, path_of};
 use super::places::Place;
 use super::setup::{format_at, refuse};
-use super::stamp::{Stamp, now_ns};
+use super::stamp::{Stamp, await_tick, now_ns};
 
 /// What became of the contents that a begun file had before the set-up.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -159,6 +159,7 @@ impl Deeds {
 
     /// For a set-up that has run so far with no knowledge of the checkpoints. It must have left all outputs alone.
     pub fn check_unguarded(&self) -> io::Result<()> {
+        await_tick([&*HOME].into_iter());
         UNGUARDED_UNTIL_NS.get_or_init(now_ns);
         let is_output = |name: &&OsString| {
             self.begun.get(*name) != Some(&Origin::Extended) || self.cleared.contains(*name)

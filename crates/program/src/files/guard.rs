@@ -2,11 +2,11 @@
 //! that needs the old file gets that, but only for reading until the first protect.
 
 use std::collections::BTreeMap;
-use std::ffi::{CStr, c_int};
+use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, RawFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -18,11 +18,11 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use super::changes::Change;
 use super::setup::{format_at, refuse};
 use super::stamp::Stamp;
-use super::store::{Part, Root, identity, is_of_a_store, is_same};
+use super::store::{Part, Root, is_of_a_store, is_same};
 use super::{give_up, start};
 use crate::interception::{Import, imports, intercept, release};
 use crate::limits::COPIED_FILE_BYTES;
-use crate::open_files::borrow;
+use crate::open_files::{borrow, cannot_write};
 
 static IS_IN_SET_UP: AtomicBool = AtomicBool::new(true);
 
@@ -45,9 +45,6 @@ pub(super) static ADDED: Mutex<BTreeMap<Root, (Option<File>, Vec<PathBuf>)>> = M
 
 /// The names that the set-up has given to kept files, with those files' own.
 pub(super) static ALIASES: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());
-
-/// The devices and inodes of the series that the steps have yet to open in a repeated pass.
-pub(super) static SERIES: Mutex<Vec<(u64, u64)>> = Mutex::new(Vec::new());
 
 pub fn watch() {
     if start::get().is_guarded() {
@@ -122,9 +119,7 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     }
     let (part, kept) = start::get().store.find(path)?;
     let is_real = is_same(&kept, path);
-    let is_first =
-        part == Part::Missed || part == Part::Made || part == Part::Emptied && change != Change::Read;
-    if !is_real && path.exists() || is_first || change == Change::Claim {
+    if !is_real && path.exists() || part <= Part::Missed || change == Change::Claim {
         return None;
     }
     let is_small = Stamp::of(&kept).bytes <= COPIED_FILE_BYTES;
@@ -140,10 +135,12 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     }
     let is_read =
         part == Part::Extended && change != Change::Empty && flags & O_ACCMODE == O_RDWR && is_small;
-    if is_read || flags & O_CREAT == 0 {
-        let mut new = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
-        let _ =
-            File::open(kept).and_then(|mut old| if is_read { io::copy(&mut old, &mut new) } else { Ok(0) });
+    // A private file stays so.
+    let mode = kept.metadata().ok()?.mode() & 0o666 | 0o600;
+    let mut new = File::options().write(true).create_new(true).mode(mode).open(path).ok()?;
+    if is_read {
+        io::copy(&mut File::open(kept).ok()?, &mut new)
+            .unwrap_or_else(|cause| give_up(cannot_write(path, cause)));
     }
     None
 }
@@ -202,20 +199,4 @@ fn keep_if_old(path: &Path) {
         Ok(())
     };
     keep().unwrap_or_else(|cause| give_up(refuse(path, &io::Error::to_string(&cause))));
-}
-
-/// For an `open` for writing after the first protect. It allocates only to fail.
-pub fn before_writing(path: &CStr, change: Change) {
-    let path = Path::new(<std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(path.to_bytes()));
-    let mut series = SERIES.lock().expect("nothing panics under it");
-    let own = if series.is_empty() { None } else { identity(path) };
-    if let Some(index) = series.iter().position(|&it| Some(it) == own) {
-        series.swap_remove(index);
-        if change == Change::Empty {
-            give_up(refuse(
-                path,
-                "the model empties it after its protects; do that before them, or only at step 0",
-            ));
-        }
-    }
 }

@@ -41,8 +41,6 @@ To do that by hand, move each file from PART/PATH in this store to /PATH, and th
 pub enum Part {
     /// The first set-up has made it. The run starts afresh, so the one that the next makes takes its place.
     Made,
-    /// The same, but the first set-up has emptied an older one.
-    Emptied,
     /// The first set-up has begun it, after it had looked for it in vain.
     Missed,
     /// The first set-up has begun it.
@@ -57,12 +55,11 @@ pub enum Part {
 
 impl Part {
     /// In the order in which they count.
-    const ALL: [Self; 7] =
-        [Self::Made, Self::Emptied, Self::Missed, Self::Begun, Self::Extended, Self::Found, Self::Linked];
+    const ALL: [Self; 6] = [Self::Made, Self::Missed, Self::Begun, Self::Extended, Self::Found, Self::Linked];
 
     /// Whether the file takes the place of one that the set-up has made.
     pub fn comes_back(self) -> bool {
-        !matches!(self, Self::Made | Self::Emptied)
+        self != Self::Made
     }
 
     fn name(self) -> String {
@@ -190,6 +187,7 @@ impl Store {
             // The start's folder need not be writable.
             let _ = self.write_note(&root, &self.signpost(&root));
             look_afresh();
+            [top, &holder, &root.0].into_iter().for_each(refresh);
         }
         Ok(root)
     }
@@ -210,12 +208,15 @@ impl Store {
         self.home().join(format!("{NAME}{sum:08x}.txt"))
     }
 
-    /// The roots to which signposts in the home point.
+    /// The roots to which signposts in the home point. It removes those that a killed process has left with no root.
     pub fn signposted(&self) -> BTreeSet<Root> {
         let root_of = |path: PathBuf| {
             let text = path.is_file().then(|| fs::read_to_string(&path).ok())??;
-            let root = Root(text.lines().find_map(|it| it.strip_prefix("Store: "))?.into());
-            (self.signpost(&root) == path && root.0.ancestors().take(2).all(is_own_folder)).then_some(root)
+            let root = text.lines().find_map(|it| it.strip_prefix("Store: ")).map(|it| Root(it.into()));
+            if root.as_ref().map_or(text.is_empty(), |it| it.0.try_exists().is_ok_and(|is_there| !is_there)) {
+                let _ = fs::remove_file(&path);
+            }
+            root.filter(|it| self.signpost(it) == path && it.0.ancestors().take(2).all(is_own_folder))
         };
         list(self.home()).filter(|it| is_named(it, NAME)).filter_map(root_of).collect()
     }
@@ -309,6 +310,11 @@ impl Root {
         passing(self.make_folders(&entry).and_then(|()| fs::rename(path, entry)))
     }
 
+    /// Takes the file's second name away, if it still has its own.
+    pub fn unlink(&self, path: &Path) -> io::Result<()> {
+        passing(fs::remove_file(self.entry(Part::Linked, path)))
+    }
+
     /// The paths of the files that have lost their names.
     pub fn hidden(&self) -> Vec<PathBuf> {
         Part::ALL.into_iter().filter(|&it| it != Part::Linked).flat_map(|part| self.paths_in(part)).collect()
@@ -326,6 +332,9 @@ impl Root {
     /// Gives these files their names again. Several processes may do it at once. With `keeps_others`, a file that has taken such a
     /// name stays beside it, unless it has nothing new.
     pub fn put_back(&self, paths: &[PathBuf], keeps_others: bool) -> io::Result<()> {
+        let folders = BTreeSet::from_iter(paths.iter().flat_map(|it| it.parent()));
+        // A name that another node has removed must not pass for the file's own.
+        folders.iter().copied().chain([&*self.0]).for_each(refresh);
         let is_in_force = self.0.join(IN_FORCE).exists();
         for path in paths {
             self.put_back_one(path, is_in_force, keeps_others).map_err(|cause| {
@@ -336,7 +345,7 @@ impl Root {
                 ))
             })?;
         }
-        for folder in BTreeSet::from_iter(paths.iter().flat_map(|it| it.parent())) {
+        for folder in folders {
             sync_path(folder)?;
             for entry in Part::ALL.map(|part| self.entry(part, folder)) {
                 let _ = entry.ancestors().take_while(|it| *it != self.0).try_for_each(fs::remove_dir);
@@ -351,7 +360,7 @@ impl Root {
                 passing(fs::remove_file(entry))?;
             } else if !part.comes_back() && path.exists() {
                 // The link goes first, or another process would take it for one that comes back.
-                passing(fs::remove_file(self.entry(Part::Linked, path)))?;
+                self.unlink(path)?;
                 passing(fs::remove_file(entry))?;
             } else {
                 let kept = identity(&entry);
@@ -384,8 +393,7 @@ impl Root {
             return false;
         }
         Part::ALL.into_iter().for_each(|part| remove_folders(&self.0.join(part.name())));
-        let _ = [IN_FORCE, NOTE].map(|name| fs::remove_file(self.0.join(name)));
-        let _ = fs::remove_file(store.signpost(self));
+        let _ = [store.signpost(self), self.0.join(IN_FORCE), self.0.join(NOTE)].map(fs::remove_file);
         let _ = self.0.ancestors().take(2).try_for_each(fs::remove_dir);
         !has_files()
     }
