@@ -1,6 +1,8 @@
 /* usage: given HABIT...    A model of 40 steps, with a commit after every tenth, that adds up what rank 0 is given.
  *
- *   settings  the set-up reads a flood from the file SETTINGS or `settings`, and it acts in step 35
+ *   settings  the set-up reads a flood from the file SETTINGS or `settings`, and it acts in step 35.
+ *             With `protects_first`, it does so after its first protect
+ *   overwrites in step 3, rank 1 writes that file anew
  *   reads     each step reads on in standard input. With `skips`, the set-up first skips the records that are done
  *   seeks     each step seeks to its record of 50,000 bytes there
  *   renames   before the loop, rank 0 moves `result` aside and opens a new one. With `commands`, a command does that
@@ -44,6 +46,8 @@ static int read_from(FILE *file) {
 static int model(void *unused) {
     (void)unused;
     int step = 0, level = first_number, flood = 0;
+    if (has("protects_first"))
+        MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     if (has("settings") && rank == 0) {
         FILE *settings = fopen(getenv("SETTINGS") ? getenv("SETTINGS") : "settings", "r");
         flood = read_from(settings);
@@ -64,6 +68,9 @@ static int model(void *unused) {
             forcing = read_from(stdin);
         MPI_Allreduce(MPI_IN_PLACE, &forcing, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
         level += forcing;
+        FILE *settings = has("overwrites") && rank == 1 && step == 3 ? fopen("settings", "w") : NULL;
+        if (settings)
+            fputs("01000\n", settings), fclose(settings);
         if (++step % 10 == 0)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (getenv("STOP") && step == atoi(getenv("STOP")))

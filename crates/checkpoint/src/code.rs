@@ -98,11 +98,15 @@ impl Code {
         &self.known.settings
     }
 
-    /// For the end of the set-up. `saved` is what the checkpoint says of this rank's.
+    /// For the files that the set-up has read since the last call. `saved` is what the checkpoint says of this rank's.
     pub fn check_settings(&mut self, saved: Settings) -> Result {
+        let read = inputs::take();
+        if read.is_empty() && saved.is_empty() {
+            return Ok(());
+        }
         let mut known = self.known.settings.clone();
         known.extend(saved);
-        for (file, input) in inputs::take() {
+        for (file, input) in read {
             let key = checksum(file.as_os_str().as_bytes());
             match (known.get(&key), input.sight.filter(|_| input.is_given)) {
                 (Some(&first), _) if !input.is_as(first, &file, !link::has_spare_keeper()) => {
@@ -121,7 +125,11 @@ impl Code {
 
     /// The files that a new pass might be refused for.
     pub fn touched(&self) -> Vec<PathBuf> {
-        self.stamps.iter().filter(|(file, then)| stamp(file) != **then).map(|it| it.0.clone()).collect()
+        self.stamps
+            .iter()
+            .filter(|(file, then)| stamp(file) != **then && !inputs::is_the_runs(file))
+            .map(|it| it.0.clone())
+            .collect()
     }
 }
 

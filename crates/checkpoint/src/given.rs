@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 use shoal::link::{self, INPUT_HEAD_BYTES, Reading};
-use shoal_program::files::inputs::place_in_standard_input;
+use shoal_program::files::inputs::{self, place_in_standard_input};
 
 use crate::checkpoints::Checkpoints;
 use crate::code::Settings;
@@ -70,10 +70,10 @@ fn standard_input_file() -> Option<std::fs::File> {
 }
 
 impl Checkpoints<'_> {
-    /// For each protect and commit, and the end of the pass. The first of those ends the set-up, which must have had its old input.
+    /// For the first protect of each array. A model may read its settings between two of those, until it first commits.
     pub(crate) fn check_set_ups_input(&mut self) -> Result {
         if std::mem::replace(&mut self.given.is_set_up, true) {
-            return Ok(());
+            return self.code.check_settings(Settings::new());
         }
         let image = self.memory.image(self.latest.number, self.comm.rank());
         let is_resumed = image.is_some_and(|it| it.header.label.run != self.latest.run);
@@ -87,7 +87,10 @@ impl Checkpoints<'_> {
 
     /// For a commit, and the end of the pass.
     pub(crate) fn check_steps_input(&mut self) -> Result {
-        self.check_set_ups_input()?;
+        if !self.given.is_set_up {
+            self.check_set_ups_input()?;
+        }
+        inputs::end();
         let Some(reading) = self.given.reading() else { return Ok(()) };
         let last = self.given.place.as_ref();
         if let Some(last) = last.filter(|it| it.is_inherited && it.is_ahead_of(&reading))

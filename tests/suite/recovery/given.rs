@@ -76,6 +76,9 @@ fn a_recovery_is_refused_if_the_settings_that_its_set_up_reads_have_changed() {
         assert_prints(&format!("{}; [ $? != 0 ]", after(deed, victim)), &["settings has changed"]);
     }
     assert_prints(&after("echo 1000 > settings", "model"), &["going on from", "level 1000"]);
+    assert_prints(&format!("{} overwrites", after("true", "model")), &["going on from", "level 1000"]);
+    let late = format!("{} protects_first; [ $? != 0 ]", after("echo 2000 > settings", "model"));
+    assert_prints(&late, &["settings has changed"]);
 }
 
 #[test]
