@@ -10,5 +10,6 @@ The model that made the changes wrote this list. No limit, timing, workload or s
 | `timers_padding_and_counts_of_restarts_only_cause_a_warning` | Steady padding must now be refused. A count of restarts must pass with no warning | The same |
 | `neither_a_timer_nor_another_input_has_a_job_refused_that_resumes` | A timer must pass with the right result. Another input must be refused, and then resume with the check off | A difference now stops a job that resumes |
 | `a_job_that_resumes_rehearses_as_many_steps_as_the_difference_took` | Only its name | Such a job is no longer rehearsed |
+| `a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled` | It sets `SHOAL_PROOF=off` | Its second command changes a scalar during the repeated steps, which passed only by the excuse for scalars. **A polled command in those steps now fails the job,** as it did for any larger array. The feeding of the pipe is tested as before |
 | The two unit tests of `Digest::difference` | Removed | So is that function |
 | The unit test of `pair_off` | It expects the pairs that can be made, where it expected none | Its caller now counts them |

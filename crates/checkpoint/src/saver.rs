@@ -244,11 +244,12 @@ impl Saver {
 
     /// For a job that ends because a proof has failed. No checkpoint from after a doubted recovery may count. All ranks call it.
     pub fn withdraw_doubted(&mut self, comm: &Communicator) -> Result {
-        let (Some(Doubt { recovery, .. }), pending, job) =
+        let (Some(Doubt { recovery, saved }), pending, job) =
             (self.ledger.doubt, self.ledger.pending, self.desk.job)
         else {
             return Ok(());
         };
+        self.change(|ledger| ledger.saved = saved)?;
         self.abandon_beyond(comm, recovery, |disk| {
             let mut later =
                 disk.labels(job)?.into_iter().chain(pending).filter(|label| label.number > recovery);

@@ -270,11 +270,12 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     }
 }
 
+/// The second command comes while steps are repeated, so the check would find that they differ.
 #[test]
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &format!("({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
         &["going on from", "sum 57"],
     );
 }
