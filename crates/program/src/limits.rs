@@ -121,3 +121,6 @@ pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
 pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
 /// A log knows its file by the checksums of so many blocks.
 pub const UNDO_SAMPLES: usize = 16;
+
+/// So much of a file that a set-up reads is compared between passes. Beyond that, only its size and its time count.
+pub const COMPARED_INPUT_BYTES: u64 = 1 << 20;

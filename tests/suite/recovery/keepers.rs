@@ -34,7 +34,7 @@ fn in_shell(line: &str) -> (Option<i32>, String) {
 }
 
 #[track_caller]
-fn assert_prints(line: &str, texts: &[&str]) {
+pub fn assert_prints(line: &str, texts: &[&str]) {
     let (status, printed) = in_shell(line);
     assert!(
         status == Some(0) && texts.iter().all(|text| printed.contains(text)),
@@ -43,7 +43,7 @@ fn assert_prints(line: &str, texts: &[&str]) {
 }
 
 #[track_caller]
-fn assert_refused(line: &str, cause: &str) {
+pub fn assert_refused(line: &str, cause: &str) {
     let (status, printed) = in_shell(line);
     assert!(status == Some(1) && printed.contains(cause), "{line}: {status:?}\n{printed}");
 }
@@ -270,11 +270,12 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     }
 }
 
+/// The second command comes while steps are repeated, so the check would find that they differ.
 #[test]
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &format!("({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
         &["going on from", "sum 57"],
     );
 }

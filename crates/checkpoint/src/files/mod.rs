@@ -70,7 +70,8 @@ pub fn prepare_pass(comm: &Communicator, moment: Moment) -> Result<Start> {
     }
     let disk = settings.checkpoint_directory.map(|it| HOME.join(it).into());
     let store = Store { job: comm.job_id(), pass: moment.pass, home: HOME.clone().into(), disk };
-    let mut start = Start { store, is_repeated: moment.is_repeated, ..Start::default() };
+    let mut start =
+        Start { store, is_repeated: moment.is_repeated, has_loop: moment.has_loop, ..Start::default() };
     set_aside(comm, &mut start, settings.resume)?;
     if moment.has_loop && !start.has_stepped {
         let path = format!(
