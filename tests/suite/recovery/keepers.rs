@@ -275,7 +275,9 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!("({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &format!(
+            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
+        ),
         &["going on from", "sum 57"],
     );
 }
@@ -395,6 +397,26 @@ fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
         status.success() && printed.matches("has heard 2.").count() == 3 && !printed.contains("going on"),
         "{printed}"
     );
+}
+
+#[test]
+fn a_new_pass_keeps_the_timeouts_suspended() {
+    let site = Site::new();
+    let job = kept(&site, "IDLE=1").start("ready");
+    let await_ranks = |count| job.await_printed("that all are ready", |it| ready(it).len() >= count);
+    await_ranks(3);
+    shoal("suspend-timeouts 20m", &job);
+    kill_process(ready(&job.printed())[0][0], Signal::KILL).unwrap();
+    await_ranks(6);
+    let models = Vec::from_iter(ready(&job.printed())[3..].iter().map(|it| it[0]));
+    // The others then wait for it.
+    kill_process(models[0], Signal::STOP).unwrap();
+    models.iter().for_each(|&pid| kill_process(pid, Signal::USR1).unwrap());
+    std::thread::sleep(Duration::from_secs(9));
+    let printed = job.printed();
+    assert_eq!(printed.matches("going on from").count(), 1, "{printed}");
+    kill_process(models[0], Signal::CONT).unwrap();
+    assert!(job.await_end().0.success());
 }
 
 #[test]

@@ -208,6 +208,7 @@ fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bo
     let found = deeds.found.iter().map(|name| (name, None));
     for (name, origin) in deeds.begun.iter().map(|(name, &it)| (name, Some(it))).chain(found) {
         let (wish, is_missed) = (wishes.entry(path_of(name)).or_default(), deeds.missed.contains(name));
+        let is_own = is_own && origin != Some(Origin::Noted);
         let is_afresh =
             origin.is_some_and(|it| it != Origin::Extended) && !(start.has_checkpoint && start.has_stepped);
         wish.is_linked |= is_own && origin.is_some() && !is_afresh;
@@ -218,7 +219,7 @@ fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bo
         let part = match origin {
             _ if is_missed => Part::Missed,
             None => Part::Found,
-            Some(Origin::Extended) => Part::Extended,
+            Some(Origin::Extended | Origin::Noted) => Part::Extended,
             Some(_) => Part::Begun,
         };
         wish.part = Some(wish.part.map_or(part, |it| it.min(part)));
