@@ -123,6 +123,17 @@ static void make_link(fuse_req_t request, fuse_ino_t node, fuse_ino_t folder, co
     reply_made(request, getenv("NO_LINKS") ? errno = EPERM, -1 : linkat(own, "", at, text, AT_EMPTY_PATH), folder, at, text);
 }
 
+static void make_symbolic_link(fuse_req_t request, const char *target, fuse_ino_t folder, const char *text) {
+    OPEN(at, folder, O_PATH);
+    reply_made(request, symlinkat(target, at, text), folder, at, text);
+}
+
+static void read_link(fuse_req_t request, fuse_ino_t node) {
+    OPEN(own, node, O_PATH);
+    char target[4096] = "";
+    readlinkat(own, "", target, sizeof target - 1) < 0 ? fuse_reply_err(request, errno) : fuse_reply_readlink(request, target);
+}
+
 static void create(fuse_req_t request, fuse_ino_t folder, const char *text, mode_t mode, struct fuse_file_info *file) {
     OPEN(at, folder, O_PATH);
     __attribute__((cleanup(close_it))) int own = openat(at, text, file->flags & (O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC), mode);
@@ -222,7 +233,8 @@ int main(int argc, char **argv) {
     struct fuse_lowlevel_ops operations = {
         .lookup = look_up, .getattr = get_facts, .setattr = set_facts, .mkdir = make_folder, .link = make_link, .create = create,
         .unlink = remove_file, .rmdir = remove_folder, .rename = move, .open = open_file, .release = close_file, .read = read_at,
-        .write = write_at, .opendir = open_folder, .readdir = read_folder, .releasedir = close_folder};
+        .write = write_at, .opendir = open_folder, .readdir = read_folder, .releasedir = close_folder,
+        .symlink = make_symbolic_link, .readlink = read_link};
     struct fuse_args arguments = FUSE_ARGS_INIT(1, argv);
     struct fuse_session *session = fuse_session_new(&arguments, &operations, sizeof operations, NULL);
     pthread_t thread;
