@@ -15,6 +15,7 @@ use libc::{O_ACCMODE, O_RDONLY, O_TRUNC, O_WRONLY};
 use serde::{Deserialize, Serialize};
 
 use super::calls::Call;
+use super::{guard, manifest, start};
 use crate::beginning;
 use crate::exit::{is_stream_unused, streams_of, with_streams_of};
 use crate::fortran_runtime::Runtime;
@@ -109,8 +110,7 @@ pub(super) fn note(call: &Call) {
     let mut read = READ.lock().expect("nothing panics under it");
     let Some(read) = read.as_mut().filter(|it| !it.contains_key(path)) else { return };
     // To open a pipe could wait for ever.
-    if path.metadata().is_ok_and(|it| !it.is_file()) || name.resolved(true).is_some_and(|it| is_the_runs(&it))
-    {
+    if path.metadata().is_ok_and(|it| !it.is_file()) || is_the_runs(path) {
         return;
     }
     let sight = File::open(path).ok().and_then(|file| Sight::of(&file));
@@ -126,14 +126,25 @@ pub(super) fn has_changed_since(path: &Path, time: SystemTime) -> bool {
         .is_none_or(|it| (time..=SystemTime::now()).contains(&it))
 }
 
-/// Whether some rank of this run has written the file.
-fn is_the_runs(_path: &Path) -> bool {
-    false
+/// Whether this run has written the file. While its files are aside, that is known of all ranks.
+pub fn is_the_runs(path: &Path) -> bool {
+    let Ok(path) = path.canonicalize().or_else(|_| std::path::absolute(path)) else { return false };
+    guard::is_on() && start::get().store.kept(&path).is_some()
+        || manifest::current().outputs.contains_key(&manifest::name_of(&path))
 }
 
-/// Ends the watch, at the end of the set-up.
+/// Ends the watch.
+pub fn end() {
+    *READ.lock().expect("nothing panics under it") = None;
+}
+
+/// Those that have been opened since the last call.
 pub fn take() -> BTreeMap<PathBuf, Input> {
-    let mut read = READ.lock().expect("nothing panics under it").take().unwrap_or_default();
+    let mut read =
+        READ.lock().expect("nothing panics under it").as_mut().map(std::mem::take).unwrap_or_default();
+    if read.is_empty() {
+        return read;
+    }
     let open = unseen(|| list_regular("".as_ref())).unwrap_or_default();
     for (path, input) in read.iter_mut().filter(|it| it.1.is_given) {
         let identity = fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
