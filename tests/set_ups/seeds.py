@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass
 
 # model.cpp says what each does.
-STREAMS = ["stdio", "seek", "ofstream", "raw", "update", "cp", "excl", "mpi", "shared", "mapped", "seldom"]
+STREAMS = ["stdio", "seek", "ofstream", "raw", "update", "cp", "excl", "mpi", "ordered", "shared", "mapped", "seldom"]
 UNITS = ["replace", "unknown", "direct", "stream", "append", "text"]
 HISTORIES = ["classic", "nc4", "ncgen", "probe", "flag", "grows"]
 OTHERS = ["mv", "rename", "note", "plots", "scratch"]
@@ -17,11 +17,13 @@ ONCE_A_JOB = {"note", "rename", "mv"}
 IN_PLACE = {"unknown", "direct"}
 
 RANKS = 3
+# With four at most, 39 seeds missed three planted bugs of nine.
+MOST_FILES = 14
 STEPS = 40
 # A chain's first job stops after this step's commit, and the inputs then change.
 HANDOVER = 20
 # About as many as a recovery makes for a few files, on all ranks.
-STORE_CALLS = 60
+STORE_CALLS = 130
 
 
 @dataclass
@@ -46,11 +48,14 @@ def draw(seed: int) -> Plan:
     A victim is the `model`, its `keeper`, the `job` by an abort, or `all` processes by SIGKILL. With `pause` the caller stops."""
     dice = random.Random(seed)
     is_python = dice.random() < 0.15
-    kinds = dice.sample(IN_PYTHON if is_python else STREAMS + UNITS + HISTORIES + OTHERS, dice.randint(1, 4))
+    has_several_jobs = dice.random() < 0.4
+    choice = IN_PYTHON if is_python else STREAMS + UNITS + HISTORIES + OTHERS
+    choice = [it for it in choice if not (has_several_jobs and it in ONCE_A_JOB)]
+    kinds = dice.sample(choice, dice.randint(1, min(len(choice), MOST_FILES)))
     victims = ["model", "keeper"]
     first = f"{dice.randint(1, STEPS - 1)}:{dice.randrange(RANKS)}:{dice.choice(victims)}"
     is_chain = False
-    if dice.random() < 0.4 and ONCE_A_JOB.isdisjoint(kinds):
+    if has_several_jobs:
         victims += ["job", "all"]
         is_chain = not is_python and dice.random() < 0.4
         first = "handover:0:job" if is_chain else f"{dice.randint(12, STEPS - 1)}:0:{dice.choice(victims[2:])}"
