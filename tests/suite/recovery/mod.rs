@@ -5,6 +5,7 @@ pub mod long {
     mod buffers;
     mod checkpoints;
     mod gate;
+    mod given;
     mod histories;
     mod joining;
     mod keepers;
@@ -16,6 +17,7 @@ pub mod long {
     mod proof;
     mod resilient_loop;
     mod restarts;
+    mod resuming;
     mod rollback;
     mod saving;
     mod set_aside;

@@ -59,7 +59,7 @@ pub fn prepare_pass(comm: &Communicator, moment: Moment) -> Result<Start> {
     if let Some(file) = mirror.take().filter(|_| moment.is_repeated && !has_stepped) {
         let mut log = vec![0; file.metadata()?.len() as usize];
         file.read_exact_at(&mut log, 0)?;
-        let deeds = Deeds::of_log(&log, &run_name(comm.job_id())).map_err(of_system)?;
+        let deeds = Deeds::of_log(&log, &run_name(comm.job_id()), |_| false).map_err(of_system)?;
         Record::<HeldDeeds>::open(HELD_DEEDS)?.change(|it| it.entry(comm.rank()).or_default().add(deeds))?;
     }
     if moment.is_repeated {
@@ -70,7 +70,8 @@ pub fn prepare_pass(comm: &Communicator, moment: Moment) -> Result<Start> {
     }
     let disk = settings.checkpoint_directory.map(|it| HOME.join(it).into());
     let store = Store { job: comm.job_id(), pass: moment.pass, home: HOME.clone().into(), disk };
-    let mut start = Start { store, is_repeated: moment.is_repeated, ..Start::default() };
+    let mut start =
+        Start { store, is_repeated: moment.is_repeated, has_loop: moment.has_loop, ..Start::default() };
     set_aside(comm, &mut start, settings.resume)?;
     if moment.has_loop && !start.has_stepped {
         let path = format!(

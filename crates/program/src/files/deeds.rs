@@ -17,7 +17,7 @@ use super::setup::{format_at, refuse};
 use super::stamp::{Stamp, await_tick, now_ns};
 
 /// What became of the contents that a begun file had before the set-up.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Origin {
     /// There was no such file.
     Made,
@@ -25,6 +25,8 @@ pub enum Origin {
     Emptied,
     /// It may still have them, or has been renamed to its name.
     Extended,
+    /// The model's function has added to it, and closed it. Each pass does so again, unless the steps write it too.
+    Noted,
 }
 
 /// One rank's. It is in users' checkpoints.
@@ -55,11 +57,12 @@ const UNGUARDED: &str = "the set-up writes it, and only then sets SHOAL_CHECKPOI
 impl Deeds {
     /// Those of this process so far. Shoal's own lie in folders with the name `spared`.
     pub fn so_far(spared: &OsStr) -> io::Result<Self> {
-        crate::interception::unseen(|| Self::of_log(&changes::copy(false), spared))
+        crate::interception::unseen(|| Self::of_log(&changes::copy(false), spared, |_| true))
     }
 
-    /// Those that a log of [changes] has. It refuses what could not be done again.
-    pub fn of_log(log: &[u8], spared: &OsStr) -> io::Result<Self> {
+    /// Those that a log of [changes] has. It refuses what could not be done again. What is appended to a file that `is_headed`
+    /// counts only once.
+    pub fn of_log(log: &[u8], spared: &OsStr, is_headed: impl Fn(&Path) -> bool) -> io::Result<Self> {
         let (mut own, mut tried) = (Self::default(), BTreeSet::new());
         for (change, spelt, before) in
             changes::entries(log).filter(|it| !it.1.iter().any(|name| name == spared))
@@ -97,6 +100,7 @@ impl Deeds {
                     own.cleared.insert(name);
                     continue;
                 }
+                Change::Append if !is_headed(&path) => Origin::Noted,
                 Change::Create | Change::Claim | Change::Append | Change::Empty if !before.exists() => {
                     own.missed.extend(tried.take(&name).filter(|_| change == Change::Claim));
                     Origin::Made
@@ -114,14 +118,14 @@ impl Deeds {
                 }
                 _ => continue,
             };
-            if origin != Origin::Extended && access(path.with_file_name(""), Access::WRITE_OK).is_err() {
+            if origin < Origin::Extended && access(path.with_file_name(""), Access::WRITE_OK).is_err() {
                 return Err(refuse(
                     &path,
                     "the set-up empties it, and its folder cannot be written; put it in another",
                 ));
             }
             let known = own.begun.entry(name.clone()).or_insert(origin);
-            if origin == Origin::Emptied && *known == Origin::Extended {
+            if origin == Origin::Emptied && *known >= Origin::Extended {
                 *known = origin;
             }
             own.edited.remove(&name);
