@@ -19,6 +19,8 @@ int shoal_flush_unit(int unit) { return unit == UNIT && write(file, "record\n", 
 static int model(void *context) {
     (void)context;
     struct stat facts;
+    static int step;
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     file = open("./records", O_WRONLY | O_CREAT | O_TRUNC, 0600);
     if (isatty(file))
         puts("fatal Fortran runtime error");

@@ -96,13 +96,13 @@ impl ForeignUnits {
         })
     }
 
-    /// For a loop that begins. Standard Fortran cannot seek in a sequential unit, so after a recovery one would stand where the
+    /// For a set-up that ends. Standard Fortran cannot seek in a sequential unit, so after a recovery one would stand where the
     /// set-up has left it, and write over what was committed.
     pub fn check_none_is_open(&self) -> io::Result<()> {
         self.outputs().first().map_or(Ok(()), |(.., path)| {
             Err(io::Error::other(format!(
-                "the file {} is open for writing as the resilient loop begins, which needs gfortran; \
-                 close it and open it in the loop, or give it action='read'",
+                "the file {} is open for writing as the set-up ends, which needs gfortran; \
+                 open it after the protects, or give it action='read'",
                 path.display()
             )))
         })
