@@ -66,7 +66,8 @@ def draw(seed: int) -> Plan:
         moment = dice.choice(["s0", "s1", "s2", "timer", step, step, call, call, call])
         victim = "pause" if moment == call and dice.random() < 0.15 else dice.choice(victims)
         faults.append(f"{moment}:{dice.randrange(RANKS)}:{victim}")
-    words = [f"{kind}:{dice.randrange(RANKS)}:{dice.randrange(2)}" for kind in kinds]
+    # A note that the model itself appends is meant to come once for each pass.
+    words = [f"{kind}:{dice.randrange(RANKS)}:{dice.randrange(2) * (kind != 'note')}" for kind in kinds]
     return Plan(seed, is_python, kinds, words, faults, dice.random() < 0.5, is_chain)
 
 

@@ -144,10 +144,7 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
     for driver in ["", "DRIVER=c"] {
         assert_eq!(tree.shell(&format!("rm -f series far; {driver} mpiexec -n 1 ./units")), "passed\n");
         let refusal = tree.shell(&format!("if {driver} mpiexec -n 1 ./units early 2>&1; then exit 1; fi"));
-        assert!(
-            refusal.contains("the file early is open for writing as the set-up ends"),
-            "{refusal}"
-        );
+        assert!(refusal.contains("the file early is open for writing as the set-up ends"), "{refusal}");
     }
     assert_eq!(tree.shell("mpiexec -n 1 ./copies"), "passed\n");
     let refusal = tree.shell("if mpiexec -n 1 ./copies expression 2>&1; then exit 1; fi");
