@@ -8,8 +8,10 @@ Cases: `flang_f90_real_datatype_is_too_wide`, `flang_refuses_default_reals_in_a_
 
 **Cause.** The library knew only gfortran's kinds. Every other compiler's modules were marked as built with unknown flags. A window's base counted as used, whatever its size.
 
-**Fix.** The modules' code shows which precisions and ranges select C's `float`, and the call refuses one that selects less. The mark moved from the modules to the link line that `mpifort` shows to a build system, so both ways share their module files. A base is used only if the size is positive.
+**Fix.** The modules' code shows which precisions and ranges select C's `float`, and the call refuses one that selects less. Only the modules that `mpifort` shows to a build system, or uses beside a response file, have the mark. A base is used only if the size is positive.
 
 **Test.** `another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake`, in which gfortran stands in, and the program plays flang's sample. The three cases ran with flang 19.
 
-**Cost.** A file that is compiled by hand with a widening flag, but linked by `mpifort`, is no longer refused for `MPI_REAL` in a derived type. CMake's builds still are, unless `FC=mpifort`.
+**A wrong answer that we caused.** We first moved the mark to the link line that is shown, so that both ways could share their module files. A second tester compiled by hand with a widening flag, linked by `mpifort`, and got half of a derived type.
+
+**Cost.** Two sets of modules in the cache. CMake's builds still refuse `MPI_REAL` in a padded type, unless `FC=mpifort`.

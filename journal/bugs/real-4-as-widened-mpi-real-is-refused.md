@@ -14,4 +14,8 @@ A flag that keeps 4 bytes was the other option, but FESOM2 must run unchanged.
 
 **Test.** `a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guessed_otherwise`. FESOM2 itself was not built again; we read its uses, which are all of the predefined datatype with a buffer.
 
-**Cost.** A program that gives `MPI_REAL` only to C, and means `real(4)` by it, now gets 8 bytes there, where it got an invalid handle. Nothing shows the library its buffer. Derived datatypes of `MPI_REAL` are still wide, and refuse `real(4)`.
+**A wrong answer that we caused.** At first C got the same guess. A second tester handed `real(4)` and `MPI_REAL` to a routine in C, which summed them as doubles, and no Fortran buffer ever contradicted that.
+So C now gets a size only once a buffer has shown one, or if no file under the flag declares `real(4)`. The plug-in marks each file that does.
+
+**Cost.** Under `-fdefault-real-8` every file is parsed once more, and one with `real(4)` is not optimised at link time. Derived datatypes of `MPI_REAL` are still wide, and refuse `real(4)`.
+A program that has shown one size in Fortran's calls, and means the other only in C, is not caught.

@@ -137,13 +137,13 @@ static void jumping_handler(void) {
     CHECK(requests[0] == MPI_REQUEST_NULL && requests[1] == MPI_REQUEST_NULL, "a request is stale");
 }
 
-static void add(void *in, void *inout, int *count, MPI_Datatype *datatype) { *(int *)inout += *(int *)in; }
+static void add_one(void *in, void *inout, int *count, MPI_Datatype *datatype) { *(int *)inout += *(int *)in; }
 
 /* The first of these are never called. Fortran's internal procedures have as many addresses. */
 static void many_operations(void) {
     MPI_Op operation;
     for (int offset = 2000; offset >= 0; offset--) {
-        MPI_Op_create((MPI_User_function *)((char *)add + offset), 1, &operation);
+        MPI_Op_create((MPI_User_function *)((char *)add_one + offset), 1, &operation);
         if (offset > 0)
             MPI_Op_free(&operation);
     }

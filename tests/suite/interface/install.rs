@@ -132,7 +132,8 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
         mpifort "$PROJECT/../fortran/other_copies.f90" -o copies
         mpifort "$PROJECT/../fortran/other_protects.f90" -o protects
         mpifort "$PROJECT/../fortran/other_kinds.f90" -o kinds
-        $(mpifort -show "$PROJECT/../fortran/other_kinds.f90" -o shown)
+        $SHOAL_FC $(mpifort --showme:compile) -c "$PROJECT/../fortran/other_kinds.f90"
+        mpifort other_kinds.o -o shown
         FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
         nm direct | grep -q mpi_allreduce_f08ts_cfi
         test "$(ls cache/shoal | wc -l)" = 1

@@ -16,13 +16,6 @@ const GFORTRANS_SYNC_REG: &str = "!GCC$ ATTRIBUTES NO_ARG_CHECK :: buf\n    type
 const STANDARD_SYNC_REG: &str = "type(*), target, asynchronous :: buf(..)";
 const SAMPLES: &str = include_str!("samples.f90");
 const UNITS: &str = include_str!("units.f90");
-/// `mpifort` has this linked if it only shows its flags, and so cannot see those that files are compiled with.
-const UNKNOWN_FLAGS: &str = "! The mark
-subroutine shoal_mark_unknown_flags() bind(c)
-  integer :: mark
-  common /shoal_unknown_flags/ mark
-  mark = 0
-end subroutine";
 const LAST_COLUMN: usize = 132;
 
 /// Which compilers a source is for.
@@ -66,7 +59,7 @@ pub fn modules(table: &Table, language: Language) -> String {
     }
     // `mpifort` links the code of all but the last two modules, whose blocks would then be in every program.
     let extensions: Vec<String> = lines.extract_if(.., |it| it.contains("_ext\nuse ")).collect();
-    lines.extend([SAMPLES, UNITS, UNKNOWN_FLAGS, "! The extensions"].map(str::to_owned));
+    lines.extend([SAMPLES.to_owned(), UNITS.to_owned(), "! The extensions".to_owned()]);
     [lines, extensions].concat().join("\n").lines().map(fold).collect()
 }
 
@@ -94,7 +87,7 @@ fn common_module(table: &Table, language: Language) -> Vec<String> {
             followed::specific_interfaces(),
         ],
         Language::Standard => [
-            String::new(),
+            mark.to_owned(),
             COMMON.replace("SYNC_REG", STANDARD_SYNC_REG),
             format!("{}\nprivate :: MPI_NEEDS_4_BYTE_INTEGERS", header::REQUIREMENTS[0]),
         ],

@@ -16,6 +16,8 @@ const NARROW_BUFFER: u8 = 1;
 const WIDE_BUFFER: u8 = 2;
 const NARROW_GUESS: u8 = 4;
 const WIDE_GUESS: u8 = 8;
+/// The plug-in has seen `real(4)` in a file whose default reals are wide.
+const NARROW_DECLARATION: u8 = 16;
 
 /// Which of those this process has had.
 static SEEN: AtomicU8 = AtomicU8::new(0);
@@ -23,10 +25,17 @@ static SEEN: AtomicU8 = AtomicU8::new(0);
 fn note(event: u8) {
     if SEEN.load(Relaxed) & event == 0 {
         let seen = SEEN.fetch_or(event, Relaxed) | event;
-        if [NARROW_BUFFER | WIDE_GUESS, WIDE_BUFFER | NARROW_GUESS].iter().any(|&both| seen & both == both) {
+        let has = |both| seen & both == both;
+        if has(NARROW_BUFFER | WIDE_GUESS) || has(WIDE_BUFFER | NARROW_GUESS) {
             kinds::refuse_unconfirmed();
         }
     }
+}
+
+/// Called by `blocks.c`.
+#[unsafe(no_mangle)]
+extern "C" fn mpi_shoal_note_single_reals() {
+    note(NARROW_DECLARATION);
 }
 
 /// The datatype with reals of 4 bytes, for a promoted one.
@@ -78,11 +87,15 @@ pub fn guess(datatypes: &mut [Handle]) {
     }
 }
 
-/// Called by C's `MPI_Type_fromint`, for a number that is no handle of its own.
+/// Called by C's `MPI_Type_fromint`, for a number that is no handle of its own. C moves the data unseen, so no later buffer need
+/// show a wrong guess. A buffer must have shown the size already, unless the program has no `real(4)` that it could mean.
 #[unsafe(no_mangle)]
 extern "C" fn mpi_shoal_resolve_datatype(datatype: Handle) -> Handle {
     let (_call, mut datatypes) = (NamedCall::enter("MPI_Type_f2c: "), [datatype]);
     if narrowed(datatype).is_some() {
+        if SEEN.load(Relaxed) & (NARROW_DECLARATION | NARROW_BUFFER | WIDE_BUFFER) == NARROW_DECLARATION {
+            kinds::refuse_unconfirmed();
+        }
         guess(&mut datatypes);
         kinds::resolve(&mut datatypes);
     }

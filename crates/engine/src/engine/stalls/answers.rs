@@ -294,8 +294,8 @@ impl<F: Fabric> Engine<F> {
                 self.worker.read_clock();
                 self.worker.health.deadlock_probes.hear_query(from, name, clues, self.worker.clock);
             }
-            (_, Answer::Stuck { name, is_certain, processes }) => {
-                self.worker.health.deadlock_probes.hear_confirmation(from, name, is_certain, processes)
+            (_, Answer::Stuck { name, is_certain }) => {
+                self.worker.health.deadlock_probes.hear_confirmation(from, name, is_certain)
             }
             (Some(Some(rank)), Answer::Rejected(roll_call)) => {
                 self.roll_calls.hear_of_invalid_create(roll_call, rank);

@@ -50,8 +50,8 @@ pub(crate) enum Answer {
     /// The sender is stuck (`engine/stalls/deadlocks.rs`) waiting for the receiver, and asks whether that is stuck too.
     Query(DeadlockProbeName, Clues),
     /// The answer to `Query`: the sender is stuck, and so are all that it has had to ask. Unless that is certain, another
-    /// thread of one of them may yet end it. They are so many `processes` that no other answer counts.
-    Stuck { name: DeadlockProbeName, is_certain: bool, processes: usize },
+    /// thread of one of them may yet end it.
+    Stuck { name: DeadlockProbeName, is_certain: bool },
     /// The sender is about to say that it has left. The communicator had been closed for this failure.
     Closed(Failure),
 }

@@ -23,6 +23,8 @@ pub(crate) struct Clues {
     pub awaited: Option<(CommId, u64)>,
     /// It has no request whose peer has left. Nor may any that confirms, since that one's wait will end with the request's error.
     pub is_final: bool,
+    /// All that it waits for are stuck, and it now asks the other ranks, which could yet revoke.
+    pub asks_bystanders: bool,
 }
 
 /// The history of a process's requests, and its count of point-to-point frames. Neither changes while it is stuck.
@@ -48,8 +50,6 @@ pub(crate) struct Joined {
     pub unasked: Vec<Process>,
     /// Whether neither this process nor any that has confirmed has another thread that might call.
     pub is_certain: bool,
-    /// This process, and those that have confirmed to it as their parent, with theirs.
-    pub processes: usize,
 }
 
 #[derive(Default)]
@@ -108,12 +108,11 @@ impl DeadlockProbes {
         from: Process,
         DeadlockProbeName { initiator, number }: DeadlockProbeName,
         is_certain: bool,
-        processes: usize,
     ) {
         let deadlock_probe =
             self.open.get_mut(&initiator).filter(|deadlock_probe| deadlock_probe.number == number);
         if let Some(joined) = deadlock_probe.and_then(|deadlock_probe| deadlock_probe.joined.as_mut()) {
-            joined.processes += if joined.unconfirmed.remove(&from) { processes } else { 0 };
+            joined.unconfirmed.remove(&from);
             joined.is_certain &= is_certain;
         }
     }
