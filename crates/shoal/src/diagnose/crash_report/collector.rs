@@ -151,7 +151,7 @@ impl Collector {
             Note::Said => _ = self.leases.take(Right::Said, self.directory.size(), SAID_TIME),
             answer => {
                 let Some(mut case) = self.case.take() else { return };
-                let has_moved_on = self.take_answer(&mut case, from, answer);
+                let has_moved_on = self.take_answer(holder, &mut case, from, answer);
                 self.case = Some(case);
                 if has_moved_on {
                     self.act(holder);
@@ -161,7 +161,7 @@ impl Collector {
     }
 
     /// Returns whether the case has entered another stage.
-    fn take_answer(&self, case: &mut Case, from: Node, answer: Note) -> bool {
+    fn take_answer(&self, holder: &Driver, case: &mut Case, from: Node, answer: Note) -> bool {
         match (&mut case.stage, answer) {
             (&mut Stage::Asking { arbiter }, Note::Ruling { is_granted }) if arbiter == from => {
                 let hearing =
@@ -171,7 +171,9 @@ impl Collector {
             (Stage::Hearing { rank_states, last_answer }, Note::Testify(rank_state)) => {
                 rank_states.entry(from).or_insert(*rank_state);
                 *last_answer = case.since.elapsed();
-                if rank_states.len() < self.directory.occupied().count() {
+                let is_awaited =
+                    |node| !rank_states.contains_key(&node) && holder.agent().is_node_heard(node);
+                if self.directory.occupied().any(is_awaited) {
                     return false;
                 }
                 self.close(case);

@@ -21,6 +21,10 @@ pub const CRASH_REPORT_TIME: Duration = Duration::from_millis(900);
 /// by this.
 pub const LEISURE: u32 = 6;
 
+/// After a silence they grow once for every so many nodes, up to that. The arbiter and the reporter each deal with every
+/// node, and a limit that they miss gives a report for each. No limit is reached while they are alive and quick.
+pub const NODES_PER_LEISURE: usize = 16;
+
 /// A call that took this long counts as a silence, whatever ended it.
 pub const LONG_CALL_TIME: Duration = Duration::from_secs(5);
 
