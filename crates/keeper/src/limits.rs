@@ -52,6 +52,9 @@ pub const PAGE_BYTES: usize = 4096;
 /// The most of rank 0's standard input that all keepers hold for a spare. That of any other rank is held only if it is the same.
 pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 
+/// So many keepers know how a rank's environment differs from rank 0's. They are spread over the job, and most of it lives.
+pub const CIRCLE_KEEPERS: usize = 32;
+
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
 

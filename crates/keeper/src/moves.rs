@@ -258,7 +258,7 @@ fn prepare<'job>(
     hooks: Hooks,
 ) -> Result<Prospect<'job>> {
     let own = (!matches!(part, Part::Keeps(_))).then(|| (part, all.node_name().to_owned()));
-    let movers = Vec::from_iter(sharing::gather(all, own.as_ref())?);
+    let movers = sharing::gather(all, own)?;
     let vacant = if has_lost { vacant_ranks(all, part)? } else { Vec::new() };
     let (keeping, pairs) = (all.size() - movers.len(), pair_off(&movers, &vacant));
     let is_enough = match has_lost {

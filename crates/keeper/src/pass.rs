@@ -13,7 +13,7 @@ use std::{io, thread};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::process::Signal;
 use shoal::progress::ending;
-use shoal::{Communicator, Operation, link};
+use shoal::{Communicator, InPlace, Operation, link};
 use shoal_os::gate;
 use shoal_os::process::thread_with_stack;
 
@@ -200,12 +200,7 @@ impl Post {
         let (is_absent, pairs) = (model.is_absent(), model.session.news());
         let input =
             (comm.rank() == 0).then(|| self.input.record()).transpose()?.filter(|it| *it != births.input);
-        let own: Option<(Pairs, Option<Recording>)> =
-            (!pairs.is_empty() || input.is_some()).then_some((pairs, input));
-        let (absent, news) = self.during(Some(comm), || -> Result<_> {
-            let absent = comm.allreduce_one(usize::from(is_absent), Operation::Sum)?;
-            Ok((absent, sharing::gather(comm, own.as_ref())?))
-        })?;
+        let (absent, news, input) = self.during(Some(comm), || share_news(comm, is_absent, pairs, input))?;
         if absent == comm.size() && may_be_absent {
             return Ok(Some(Outcome::Done));
         } else if is_absent {
@@ -216,13 +211,11 @@ impl Post {
         } else if absent > 0 {
             return Ok(Some(Outcome::Vote));
         }
-        let mut all = Pairs::new();
-        for (_, (pairs, input)) in news {
-            all.extend(pairs);
-            births.input = input.unwrap_or(std::mem::take(&mut births.input));
+        if let Some(input) = input {
+            births.input = input;
         }
         let model = self.model.as_mut().expect("it is at the fence");
-        model.session.release(all);
+        model.session.release(news);
         if model.session.stage == Stage::Running {
             ending::tell_of_models_start();
         }
@@ -283,4 +276,32 @@ impl Post {
     pub fn refuse(&mut self, text: String) {
         reason::note(&mut self.finding, Reason::new(Kind::Refusal, text));
     }
+}
+
+/// The collective part of a fence. Returns how many models are absent, the pairs that this one may ask for, and rank 0's `input`.
+///
+/// A model reads what rank 0 has put. It reads what the others have put only at a fence for which it has put something too, as
+/// the leader of each node does.
+fn share_news(
+    comm: &Communicator,
+    is_absent: bool,
+    pairs: Pairs,
+    input: Option<Recording>,
+) -> Result<(usize, Pairs, Option<Recording>)> {
+    let (is_first, has_put) = (comm.rank() == 0, !pairs.is_empty());
+    let mut counts =
+        [is_absent, is_first && (has_put || input.is_some()), !is_first && has_put].map(usize::from);
+    comm.allreduce(InPlace, &mut counts, Operation::Sum)?;
+    let [absent, first_has_news, others_with_news] = counts;
+    let (mut news, input) = match first_has_news {
+        0 => (Pairs::new(), None),
+        _ => sharing::broadcast(comm, &(pairs.clone(), input), 0)?,
+    };
+    if others_with_news > 0 {
+        let members = sharing::ranks_where(comm, has_put)?;
+        if has_put {
+            news = sharing::gather_among(comm, &members, pairs)?.concat();
+        }
+    }
+    Ok((absent, news, input))
 }
