@@ -228,6 +228,16 @@ fn environments_that_the_keepers_gather_in_several_pieces_arrive_whole() {
     );
 }
 
+/// These ranks make two circles. Each adds its own number to the sum.
+#[test]
+fn a_spare_gets_its_ranks_environment_from_the_keepers_of_its_circle() {
+    let wrapper = "sh -c 'export SHARE=$PMI_RANK; exec $MODEL'";
+    assert_prints(
+        &format!("HARM=keeper VICTIM=17 shoal run --layout 3x11 --spares 1 -- {wrapper}"),
+        &["going on from", &format!("sum {}", 40 * (0..33).sum::<u32>())],
+    );
+}
+
 #[test]
 fn a_spare_keeps_the_variables_of_its_host() {
     let wrapper = "sh -c '[ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'";
