@@ -50,6 +50,9 @@
 - [large-tables](large-tables.md): splits, tables and plans among 196,608 ranks.
 - [listed-counts](listed-counts.md): a commit at that size needs no counts for all ranks. A restore and pencil columns still miss their aims.
 - [few-connections](few-connections.md): long allgathers in chunks, a restore within its aim, and where a commit's and an agree's time goes.
+- [few-peers](few-peers.md): the count of peers in the cost, and long reductions and broadcasts in pieces.
+- [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
+- [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.

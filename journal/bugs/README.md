@@ -2,6 +2,7 @@
 
 One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../../docs/known-issues.md).
 
+- [One lost host gave a report for each node](a-report-for-each-node.md)
 - [After one crash, a small disk took no more checkpoints](abandoned-checkpoint-fills-the-disk-for-good.md)
 - [An abandoned pass's text was written into the result at exit](abandoned-pass-writes-into-result-at-exit.md)
 - [An abort got the status of a crash that was over](abort-got-an-old-status.md)
@@ -254,6 +255,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank that joined got a partner on its own host](joined-rank-gets-a-partner-on-its-own-host.md)
 - [A joined node's launcher deleted the checkpoint of a job that was asked to end](joined_node_deletes_a_stopped_jobs_checkpoint.md)
 - [`--join --respawn` does not replace a stopped rank that is its node's only process](joined_node_leaves_its_stopped_rank_unreplaced.md)
+- [Each keeper got and decrypted every rank's entries](keepers-held-every-ranks-entries.md)
 - [A kept group lacked the replaced rank](kept-group-loses-replaced-rank.md)
 - [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](kind-check-skips-most-datatypes.md)
 - [`10 end if` turned off the check of sections](labelled-end-if-turns-off-the-section-check.md)
@@ -300,6 +302,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Locking memory was taken for a read](locking_memory_trips_a_parked_stream.md)
 - [A write of no characters was taken for a read](log_that_is_only_written_fails_as_read.md)
 - [A restore undid the access of an origin that restored nothing](lone_restore_undoes_an_access.md)
+- [Long reductions and broadcasts connected every pair of nodes](long-calls-connected-all-pairs.md)
 - [A long line got line breaks](long-line-got-line-breaks.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](long-outage.md)
 - [Waits of over a second for a core had a healthy link taken for broken](long-waits-for-a-core.md)

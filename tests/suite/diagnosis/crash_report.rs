@@ -55,6 +55,13 @@ fn the_report_survives_the_death_of_every_node_that_all_would_ask() {
     assert_reports(&run, 4, &["has died"]);
 }
 
+/// The latency stands for the crowded cores of nodes that have to answer a thousand others.
+#[test]
+fn a_silent_node_among_many_is_reported_once_though_those_that_all_ask_are_slow() {
+    let faults = "--fault slow:node=0..4:latency=300ms@200ms --fault pause:node=20@200ms";
+    assert_reports(&mishap("endless", "96x1").options(faults).run(), 1, &["on node node20"]);
+}
+
 #[test]
 fn a_stopped_ranks_neighbour_tells_what_it_was_doing() {
     let run = mishap("endless", "3x3").options("--fault pause:rank=0@200ms").run();

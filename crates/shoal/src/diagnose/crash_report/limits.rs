@@ -14,7 +14,7 @@ pub const LULL_TIME: Duration = Duration::from_millis(50);
 /// How long a reporter that is no longer heard from keeps its place and the floor.
 pub const TERM: Duration = Duration::from_millis(500);
 
-/// After this a process reports for itself, unless somebody has.
+/// After this a process reports for itself, unless somebody has, or has the floor.
 pub const CRASH_REPORT_TIME: Duration = Duration::from_millis(900);
 
 /// The times above apply after a silence, which has used up most of the 10 s. Otherwise they are multiplied

@@ -82,13 +82,17 @@ impl Reporter {
     }
 
     fn await_findings(&mut self) -> Option<String> {
-        let start = Instant::now();
+        let mut start = Instant::now();
         let accept = |delivery| if let Delivery::Findings(text) = delivery { Some(text) } else { None };
         while start.elapsed() < self.scaled(CRASH_REPORT_TIME) {
             // Even once the report is printed, this process stays: the job should end with the reporter's
             // status.
             let is_said = self.leases.is_held(Right::Said, SAID_TIME);
-            if is_said || !self.leases.take(Right::Reporter, self.me, self.scaled(TERM)) {
+            let is_refused = !is_said && self.leases.is_held(Right::Refused, self.scaled(TERM));
+            if is_refused {
+                start = Instant::now();
+            }
+            if is_said || is_refused || !self.leases.take(Right::Reporter, self.me, self.scaled(TERM)) {
                 thread::sleep(self.scaled(ROUND_TIME));
             } else if let Some(text) =
                 ask(&mut self.queues, &Request::CrashReport(self.plea), ROUND_TIME, accept)
