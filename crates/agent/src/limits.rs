@@ -58,8 +58,8 @@ pub const DISTRUST: Duration = Duration::from_secs(5);
 pub const WAKING: Duration = Duration::from_millis(1500);
 /// The most that a process's silence counts for while the rest of its node may still be waking.
 pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
-/// A node that finds itself cut off within this time of a suspension takes back its heartbeats since then.
-pub const RETRACTION: Duration = Duration::from_millis(2500);
+/// How long a node's checks must have been failing since it was last paused or deaf, for it to be cut off.
+pub const FAILING_CHECKS: Duration = Duration::from_millis(800);
 /// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
 pub const SUCCESSION: Duration = Duration::from_secs(1);
 /// How long ranks may wait for a quorum, unless the job sets another time. A large switch restarts within it.

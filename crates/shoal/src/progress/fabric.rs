@@ -711,7 +711,7 @@ impl LinkHealth for RealFabric {
         self.network.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.network.longest_stall()
     }
 }

@@ -689,7 +689,7 @@ impl LinkHealth for Port {
         self.channels.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.channels.longest_stall()
     }
 }

@@ -138,6 +138,7 @@ impl IndexMut<SocketId> for Sockets {
 
 impl World {
     pub fn connect(&mut self, route: Route, now: Duration) -> SocketId {
+        self.packets.connects += 1;
         let has_weather = self.hardware.weather.is_some();
         let buffer_bytes = self.hardware.connection_bytes.max(LEAST_BUFFER_BYTES);
         let burst_bytes = (self.hardware.link_bytes_per_second * BURST.as_secs_f64()) as usize;

@@ -206,7 +206,7 @@ impl<L: Link> LinkHealth for ChannelNetwork<L> {
         self.channels.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.channels.longest_stall()
     }
 }

@@ -169,7 +169,7 @@ macro_rules! plain_answers {
         }
     };
     (longest_stall) => {
-        fn longest_stall(&self) -> Option<($crate::Process, std::time::Duration)> {
+        fn longest_stall(&self) -> Option<($crate::BrokenLink, std::time::Duration)> {
             None
         }
     };

@@ -104,16 +104,12 @@ fn an_error_is_in_time_though_a_second_link_stops_during_the_detour() {
     replay(5_000_731_046_757);
 }
 
-/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "after it was due")]
 fn an_error_is_in_time_though_a_node_pauses_behind_a_link_that_drops_large_packets() {
     replay(5_500_734_028_179);
 }
 
-/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a vote took")]
 fn a_vote_is_in_time_through_a_series_of_partitions() {
     replay(9_500_731_046_199);
 }
