@@ -34,7 +34,7 @@ fn in_shell(line: &str) -> (Option<i32>, String) {
 }
 
 #[track_caller]
-fn assert_prints(line: &str, texts: &[&str]) {
+pub fn assert_prints(line: &str, texts: &[&str]) {
     let (status, printed) = in_shell(line);
     assert!(
         status == Some(0) && texts.iter().all(|text| printed.contains(text)),
@@ -43,7 +43,7 @@ fn assert_prints(line: &str, texts: &[&str]) {
 }
 
 #[track_caller]
-fn assert_refused(line: &str, cause: &str) {
+pub fn assert_refused(line: &str, cause: &str) {
     let (status, printed) = in_shell(line);
     assert!(status == Some(1) && printed.contains(cause), "{line}: {status:?}\n{printed}");
 }
@@ -394,6 +394,26 @@ fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
         status.success() && printed.matches("has heard 2.").count() == 3 && !printed.contains("going on"),
         "{printed}"
     );
+}
+
+#[test]
+fn a_new_pass_keeps_the_timeouts_suspended() {
+    let site = Site::new();
+    let job = kept(&site, "IDLE=1").start("ready");
+    let await_ranks = |count| job.await_printed("that all are ready", |it| ready(it).len() >= count);
+    await_ranks(3);
+    shoal("suspend-timeouts 20m", &job);
+    kill_process(ready(&job.printed())[0][0], Signal::KILL).unwrap();
+    await_ranks(6);
+    let models = Vec::from_iter(ready(&job.printed())[3..].iter().map(|it| it[0]));
+    // The others then wait for it.
+    kill_process(models[0], Signal::STOP).unwrap();
+    models.iter().for_each(|&pid| kill_process(pid, Signal::USR1).unwrap());
+    std::thread::sleep(Duration::from_secs(9));
+    let printed = job.printed();
+    assert_eq!(printed.matches("going on from").count(), 1, "{printed}");
+    kill_process(models[0], Signal::CONT).unwrap();
+    assert!(job.await_end().0.success());
 }
 
 #[test]

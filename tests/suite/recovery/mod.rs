@@ -5,6 +5,7 @@ pub mod long {
     mod buffers;
     mod checkpoints;
     mod gate;
+    mod given;
     mod joining;
     mod keepers;
     mod mishaps;
@@ -14,6 +15,7 @@ pub mod long {
     mod proof;
     mod resilient_loop;
     mod restarts;
+    mod resuming;
     mod rollback;
     mod saving;
     mod set_up;
