@@ -45,6 +45,7 @@ mod partners;
 mod placement;
 mod program;
 mod proof;
+mod repeats;
 mod rescue;
 mod resilient;
 mod run;

@@ -228,6 +228,16 @@ fn environments_that_the_keepers_gather_in_several_pieces_arrive_whole() {
     );
 }
 
+/// These ranks make two circles. Each adds its own number to the sum.
+#[test]
+fn a_spare_gets_its_ranks_environment_from_the_keepers_of_its_circle() {
+    let wrapper = "sh -c 'export SHARE=$PMI_RANK; exec $MODEL'";
+    assert_prints(
+        &format!("HARM=keeper VICTIM=17 shoal run --layout 3x11 --spares 1 -- {wrapper}"),
+        &["going on from", &format!("sum {}", 40 * (0..33).sum::<u32>())],
+    );
+}
+
 #[test]
 fn a_spare_keeps_the_variables_of_its_host() {
     let wrapper = "sh -c '[ $PMI_RANK != 1 ] || export SHARE=100; exec $MODEL'";
@@ -270,11 +280,14 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     }
 }
 
+/// The second command comes while steps are repeated, so the check would find that they differ.
 #[test]
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &format!(
+            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
+        ),
         &["going on from", "sum 57"],
     );
 }

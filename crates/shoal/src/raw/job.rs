@@ -52,7 +52,7 @@ impl Job {
             link::reach_keeper();
         }
         // The files and processes of start-up are not the program's.
-        shoal_program::files::unwatched(Self::try_to_join).inspect_err(|error| {
+        shoal_program::files::unseen(Self::try_to_join).inspect_err(|error| {
             if link::is_kept() {
                 link::fail_start(error.to_string())
             }
