@@ -21,7 +21,10 @@ fn check_each(
     is_right: impl Fn(&[Run]) -> bool,
 ) {
     let program = Program::test("left_out");
-    let run = |act: &str| launch(program.job(&format!("{fault} {victims} {act}")).out_of_turn(TIMEOUT));
+    // A victim waits for its handler of SIGCONT, which the gate keeps from running. It would then never act.
+    let gate = if fault == "pause_only" { "on" } else { "off" };
+    let job = |act: &str| program.job(&format!("{fault} {victims} {act}")).env("SHOAL_GATE", gate);
+    let run = |act: &str| launch(job(act).out_of_turn(TIMEOUT));
     let outcomes: Vec<_> = thread::scope(|scope| {
         let jobs: Vec<_> = acts.iter().map(|act| scope.spawn(|| run(act))).collect();
         jobs.into_iter().map(|job| job.join().expect("the job ends")).collect()
@@ -56,6 +59,11 @@ fn a_woken_rank_harms_nobody_on_its_own_node() {
 }
 
 #[test]
+fn a_woken_rank_that_never_reaches_a_call_is_ended_by_its_gate() {
+    survivors_finish(2, "pause", 1, &["exit"], |job| vec![job.env("SHOAL_GATE", "on").layout("1x3").run()]);
+}
+
+#[test]
 fn a_woken_node_harms_neither_the_survivors_nor_a_spare() {
     survivors_finish(4, "pause", 2, &ACTS, |job| vec![job.layout("3x2").options("--spares 1").run()]);
 }
@@ -80,11 +88,9 @@ fn a_woken_rank_harms_nobody_under_slurm() {
     }
 }
 
-/// The victim stops itself while it is cut off, for which the gate would hold it. It would then never act.
 #[test]
 fn a_healed_rank_harms_neither_the_survivors_nor_a_spare() {
     survivors_finish(4, "cut", 1, &ACTS, |job| {
-        let job = job.env("SHOAL_GATE", "off");
         vec![job.layout("2,2,1").options("--spares 1 --fault cut:node=2@4s --fault heal@18s").run()]
     });
 }

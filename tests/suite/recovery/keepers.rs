@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program, Run, built, repository};
 
 use super::checkpoints::Site;
+use super::saving::{idlers, model};
 use crate::diagnosis::long::debugging::shoal;
 
 /// Three nodes of one rank of kept.c.
@@ -412,21 +413,18 @@ fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
 #[test]
 fn a_new_pass_keeps_the_timeouts_suspended() {
     let site = Site::new();
-    let job = kept(&site, "IDLE=1").start("ready");
-    let await_ranks = |count| job.await_printed("that all are ready", |it| ready(it).len() >= count);
-    await_ranks(3);
+    let job = model(&site, "ENDING=idle").start("ready");
+    // Signals the first model that has idled, once so many have.
+    let signal_after = |count, signal| {
+        job.await_printed("that all ranks idle", |printed| idlers(printed).len() >= count);
+        kill_process(Pid::from_raw(idlers(&job.printed())[count - 4][1]).unwrap(), signal).unwrap();
+    };
     shoal("suspend-timeouts 20m", &job);
-    kill_process(ready(&job.printed())[0][0], Signal::KILL).unwrap();
-    await_ranks(6);
-    let models = Vec::from_iter(ready(&job.printed())[3..].iter().map(|it| it[0]));
-    // The others then wait for it.
-    kill_process(models[0], Signal::STOP).unwrap();
-    models.iter().for_each(|&pid| kill_process(pid, Signal::USR1).unwrap());
+    signal_after(4, Signal::KILL);
+    signal_after(8, Signal::STOP);
     std::thread::sleep(Duration::from_secs(9));
-    let printed = job.printed();
+    let (_, printed) = job.end_with(Signal::KILL);
     assert_eq!(printed.matches("going on from").count(), 1, "{printed}");
-    kill_process(models[0], Signal::CONT).unwrap();
-    assert!(job.await_end().0.success());
 }
 
 #[test]

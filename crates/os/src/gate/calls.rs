@@ -138,6 +138,11 @@ pub fn cuts_short<T>(wait: impl FnOnce() -> T) -> (T, bool) {
     (result, is_cut_short)
 }
 
+/// Whether the calling thread is in such a wait.
+pub fn is_waiting() -> bool {
+    word() & IS_WAITING != 0
+}
+
 fn note_interruption(context: &mut libc::ucontext_t) {
     #[cfg(target_arch = "x86_64")]
     let result = context.uc_mcontext.gregs[libc::REG_RAX as usize];

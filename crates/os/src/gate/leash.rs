@@ -6,8 +6,8 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use rustix::fs::{Mode, OFlags};
 
@@ -28,6 +28,9 @@ thread_local! {
 
 /// Whether some thread needs a signal once the lease is back, to get its own signals again.
 pub(super) static IS_ANY_MUTED: AtomicBool = AtomicBool::new(false);
+
+/// How many have the leash on.
+pub(super) static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 /// What the program had for SIGSYS, which gfortran handles.
 static PROGRAMS_ACTION: OnceLock<Action> = OnceLock::new();
@@ -67,7 +70,7 @@ pub(super) fn release(context: &mut libc::ucontext_t) {
     if *mask_of(context) & bit(libc::SIGSYS) == 0 {
         *mask_of(context) &= !MUTED.take();
     }
-    IS_ON.set(false);
+    THREADS.fetch_sub(IS_ON.take().into(), SeqCst);
     // SAFETY: turning it off takes no pointer.
     unsafe { libc::prctl(PR_SET_SYSCALL_USER_DISPATCH, 0usize, 0usize, 0usize, 0usize) };
 }
@@ -88,6 +91,7 @@ pub(super) fn put_on(context: &mut libc::ucontext_t) -> bool {
                 libc::prctl(PR_SET_SYSCALL_USER_DISPATCH, 1usize, own.restorer, RESTORER_BYTES, switch)
             } == 0,
         );
+        THREADS.fetch_add(IS_ON.get().into(), SeqCst);
     }
     IS_ON.get()
 }

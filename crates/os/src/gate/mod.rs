@@ -24,10 +24,13 @@ use std::{io, ptr};
 use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
-pub use self::calls::{allow_system_calls, cuts_short, enter_call, is_about_to_close, leave_call};
+pub use self::calls::{
+    allow_system_calls, cuts_short, enter_call, is_about_to_close, is_waiting, leave_call,
+};
 use crate::descriptor::{Checked, above_standard};
 use crate::limits::{
-    EVICTION_GRACE, GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, SPARE_TIMERS,
+    EVICTION_GRACE, GATE_POLL, GATE_STACK_BYTES, GATE_START_TIME, GATE_THREADS, GATE_TIME_SLICE, LEASH_TIME,
+    SPARE_TIMERS,
 };
 use crate::process::{is_library_thread, request_time_slice, spawn_library_thread};
 
@@ -120,11 +123,12 @@ pub fn install(
             }
             HAS_FIRED.fetch_or(is_closed(), SeqCst);
             drop(ready.take());
-            let step =
-                if left.is_zero() && HELD_THREADS.load(SeqCst) > 0 { GATE_POLL } else { Duration::ZERO };
+            let is_any_held = HELD_THREADS.load(SeqCst) > 0;
+            let is_any_detained = is_any_held || leash::THREADS.load(SeqCst) > 0;
+            let step = if left.is_zero() && is_any_detained { GATE_POLL } else { Duration::ZERO };
             held_for = if left.is_zero() { held_for + step } else { Duration::ZERO };
             evicted_for += if end_ns == EVICTED { step } else { Duration::ZERO };
-            if evicted_for > EVICTION_GRACE {
+            if evicted_for > if is_any_held { EVICTION_GRACE } else { LEASH_TIME } {
                 give_up(Lapse::Evicted);
             } else if held_for > patience {
                 give_up(Lapse::Overdue);

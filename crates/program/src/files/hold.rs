@@ -195,6 +195,8 @@ impl Question {
         let (mut frames, mut locking_frames, mut first) = (0, 0, 0);
         let (mut is_inside, mut is_in_fabric, mut is_in_own, mut innermost_mixed) =
             (false, false, false, None);
+        // The innermost of Shoal's frames may only be those that [repeat a wait](crate::waits) of the program's.
+        let (mut is_wait_ahead, mut was_in_wait) = (shoal_os::gate::is_waiting(), false);
         walk(&mut |frame| {
             if frames == 0 && !frame.is_interrupted {
                 return;
@@ -204,7 +206,10 @@ impl Question {
             }
             locking_frames += usize::from(locking_frames == frames && is_in(&self.locking, frame.address));
             is_in_fabric |= is_in(self.fabric.as_slice(), frame.address);
-            is_in_own |= is_in(self.own.as_slice(), frame.address);
+            let is_own = is_in(self.own.as_slice(), frame.address);
+            is_wait_ahead &= is_own || !was_in_wait;
+            was_in_wait = is_own && is_wait_ahead;
+            is_in_own |= is_own && !is_wait_ahead;
             match self.guarded.iter().find(|it| it.object.contains(&frame.address)) {
                 Some(guarded) if guarded.is_mixed => _ = innermost_mixed.get_or_insert(frames),
                 Some(_) => is_inside = true,

@@ -1,0 +1,9 @@
+# Tests that changed with the mends of saving, resuming and the gate
+
+| Test | Change | Reason |
+|---|---|---|
+| `the_last_commit_of_a_finished_job_stays_until_the_next_job_has_saved_one` | Lost its step in which `on` starts from 0 | That [was the bug](bugs/resumed-job-starts-afresh-over-earlier-work.md). `a_finished_job_is_resumed_only_by_name` demands the refusal |
+| `the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished` | Runs without `SHOAL_RESUME` as before, and with it must be refused | The same |
+| `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job`, now `..._and_fails_the_job_only_at_its_end` | All ranks must still pass, but the status must not be 0 | [Its last checkpoint is lost](bugs/unsaved-last-checkpoint-has-status-0.md) |
+| `a_recovery_by_hand_has_the_gate_if_it_asks`, now `..._too` | No longer sets `SHOAL_GATE` | It is the default |
+| All of left_out.rs in which a victim is left out | Set `SHOAL_GATE=off`, which was their default | The victim waits for a signal handler, so under the gate it is ended before it acts. A new test runs that |
