@@ -48,6 +48,8 @@ pub fn run_task(program: &Program, command: Command) -> ! {
 }
 
 fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
+    // Rust ignores this, which the rank must not inherit.
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, Default::default())?;
     let (sentinel, relay) = (Sentinel::of_task()?, Relay::start()?);
     relay.start_ignoring(&mut command);
     let (ours, theirs) = UnixStream::pair()?;
