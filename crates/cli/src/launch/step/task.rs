@@ -4,6 +4,8 @@ use std::io::{PipeReader, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
@@ -49,7 +51,7 @@ pub fn run_task(program: &Program, command: Command) -> ! {
 
 fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
     // Rust ignores this, which the rank must not inherit.
-    signal_hook::flag::register(signal_hook::consts::SIGPIPE, Default::default())?;
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, Arc::new(AtomicBool::new(false)))?;
     let (sentinel, relay) = (Sentinel::of_task()?, Relay::start()?);
     relay.start_ignoring(&mut command);
     let (ours, theirs) = UnixStream::pair()?;
