@@ -111,8 +111,8 @@ fn a_job_that_saves_nothing_still_removes_what_its_origin_has_outdated() {
     site.shell("cp -a saved first");
     assert_finished(&model(&site, "SHOAL_RESUME=on").run());
     // As if the second job had been killed before it had tidied.
-    site.shell("cp -a first/. saved");
-    let failing = format!("{} FAIL_ON=unfinalized SHOAL_RESUME=finished", super::checkpoints::frail_disk());
+    site.shell("cp -a first/. saved && cd saved && for each in finished-*; do mv $each run-${each#*-}; done");
+    let failing = format!("{} FAIL_ON=unfinalized SHOAL_RESUME=on", super::checkpoints::frail_disk());
     assert_finished(&model(&site, &failing).run());
     site.shell("[ $(ls saved/*/*/confirmed | wc -l) = 1 ]");
 }
