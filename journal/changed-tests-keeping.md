@@ -7,3 +7,4 @@
 | `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job`, now `..._and_fails_the_job_only_at_its_end` | All ranks must still pass, but the status must not be 0 | [Its last checkpoint is lost](bugs/unsaved-last-checkpoint-has-status-0.md) |
 | `a_recovery_by_hand_has_the_gate_if_it_asks`, now `..._too` | No longer sets `SHOAL_GATE` | It is the default |
 | All of left_out.rs in which a victim is left out | Set `SHOAL_GATE=off`, which was their default | The victim waits for a signal handler, so under the gate it is ended before it acts. A new test runs that |
+| `process_numbered` in moves.rs | Passes over `shoal-warden` | That has its keeper's variables |

@@ -1,6 +1,6 @@
 /* What a rank may do without a lease. The argument is one of:
  *
- *   errors   by hand: the first three ranks are cut off, and wait, poll and compute. Each says that it has its error
+ *   errors   by hand: the first three ranks are cut off, and wait, poll and compute. Each says that it has its error, rank 0 once its filter has ended
  *   waits    every rank waits in the C library through a suspension, beside a forked helper that cancels a thread
  *   orphan   a command of rank 1's kills that rank's keeper, and would write once a spare has taken over
  *   inflow   by hand: rank 1 crashes, and the others say whether a spare has taken its place
@@ -27,6 +27,7 @@ static int rank, is_replacement;
 static void get_errors(void) {
     int is_done = 0, error = MPI_SUCCESS;
     MPI_Request request;
+    FILE *filter = rank == 0 ? popen("cat", "w") : NULL;
     if (rank == 2)
         for (double end = MPI_Wtime() + COMPUTING_S; MPI_Wtime() < end;)
             usleep(1000);
@@ -36,6 +37,8 @@ static void get_errors(void) {
             error = MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
     else
         error = MPI_Recv(NULL, 0, MPI_INT, rank < 3 ? 3 : 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    /* It has been stopped meanwhile. */
+    REQUIRE(!filter || pclose(filter) == 0);
     printf("rank %d has %s.\n", rank, error ? "its error" : "a message");
     pause();
 }

@@ -111,13 +111,14 @@ fn watch(lease: &AtomicU64, find: &impl Fn() -> Vec<Pid>, mut rest: impl FnMut(D
     loop {
         let end_ns = lease.load(SeqCst);
         let left = Duration::from_nanos(end_ns).saturating_sub(gate::now());
-        match (std::mem::replace(&mut had_lapsed, left.is_zero()), left.is_zero()) {
+        let has_lapsed = left.is_zero() && !gate::has_stopped_calling();
+        if end_ns == gate::EVICTED {
+            kill_stopped();
+        }
+        match (std::mem::replace(&mut had_lapsed, has_lapsed), has_lapsed) {
             (false, true) => stop(find),
             (true, false) => signal_stopped(Signal::CONT),
             _ => {}
-        }
-        if end_ns == gate::EVICTED {
-            kill_stopped();
         }
         if !rest(left.clamp(GATE_POLL, gate::LONGEST_REST)) {
             return;

@@ -313,7 +313,9 @@ fn process_numbered(job: &Running, number: usize) -> Pid {
     let (mut unseen, mark) = (vec![job.pid().to_string()], format!("\0PMI_RANK={number}\0"));
     while let Some(pid) = unseen.pop() {
         let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
-        if format!("\0{}", String::from_utf8_lossy(&environment)).contains(&mark) {
+        let is_warden =
+            fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "shoal-warden\n");
+        if format!("\0{}", String::from_utf8_lossy(&environment)).contains(&mark) && !is_warden {
             return Pid::from_raw(pid.parse().unwrap()).unwrap();
         }
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {

@@ -92,7 +92,6 @@ pub fn raise_gate() -> Result {
     static IS_RAISED: AtomicBool = AtomicBool::new(false);
     if !IS_RAISED.swap(true, Ordering::Relaxed) {
         get()?.raise_gate()?;
-        shoal_os::gate::enter_call();
     }
     Ok(())
 }

@@ -19,7 +19,7 @@ const BY_HAND: [&str; 5] = [
 ];
 
 pub fn may_recover_by_hand() -> bool {
-    may_call("libmpi", &BY_HAND)
+    may_call("libmpi", &[&BY_HAND[..], &["MPIX_Comm_agree", "MPIX_Comm_iagree"]].concat())
 }
 
 /// Whether a program that has yet to begin is to get a keeper at once.

@@ -5,7 +5,7 @@
 
 use std::ptr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::{LEASE, OPEN_UNTIL_NS, leash, mask_of, now};
@@ -15,6 +15,9 @@ pub(super) static LETS_CALLS_PASS: AtomicBool = AtomicBool::new(false);
 
 /// The C library's key for each thread's word. A signal handler cannot use thread-local data, whose first use may allocate.
 pub(super) static KEY: AtomicU32 = AtomicU32::new(u32::MAX);
+
+/// Since when a thread that has been warned is outside its calls. 0 once any thread is in one again.
+static FREE_SINCE_NS: AtomicU64 = AtomicU64::new(0);
 
 // The word has these flags, and above them the time of the last warning.
 const IS_IN_CALL: usize = 1;
@@ -92,6 +95,9 @@ fn enter() {
     // Once it is in the call no handler tightens the leash. But one looks at that only for a thread that has touched it.
     change(0, IS_IN_CALL);
     leash::slacken();
+    if FREE_SINCE_NS.load(Relaxed) != 0 {
+        FREE_SINCE_NS.store(0, Relaxed);
+    }
     if word() & HAS_CALLED == 0 {
         change(0, HAS_CALLED);
     }
@@ -111,7 +117,18 @@ fn leave(warns: bool) {
         change(!FLAGS, now().as_nanos() as usize & !FLAGS);
     }
     change(IS_IN_CALL, 0);
+    if is_warned() {
+        FREE_SINCE_NS.store(now().as_nanos() as u64, Relaxed);
+    }
     come_back();
+}
+
+/// Whether the program has had its error and does not call again, as when it gives up. It may then be waiting for its children.
+pub(crate) fn has_stopped_calling() -> bool {
+    let since_ns = FREE_SINCE_NS.load(Relaxed);
+    since_ns != 0
+        && since_ns >= OPEN_UNTIL_NS.load(SeqCst)
+        && now() > Duration::from_nanos(since_ns) + super::PERIOD
 }
 
 /// Whether the calling thread would soon be held if it left its call. One that polls should then stay until it has an answer.

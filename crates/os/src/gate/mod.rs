@@ -24,6 +24,7 @@ use std::{io, ptr};
 use rustix::fs::{Mode, OFlags, RawDir, SeekFrom};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
+pub(crate) use self::calls::has_stopped_calling;
 pub use self::calls::{
     allow_system_calls, cuts_short, enter_call, is_about_to_close, is_waiting, leave_call,
 };
@@ -78,7 +79,8 @@ pub fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
-/// From now on the process runs only under `lease`, but for its [calls] if the gate `lets_calls_pass`. It may do this once.
+/// From now on the process runs only under `lease`, but for its [calls] if the gate `lets_calls_pass`. The caller is then in one.
+/// A process may do this once.
 ///
 /// The gate's thread calls `give_up` if a thread is held, and the lease will not come back or has not for `patience`. Held threads stay
 /// wherever they were, with any lock that they had.
@@ -97,6 +99,8 @@ pub fn install(
     assert!(LEASE.set(lease).is_ok(), "a process has one gate");
     PROCESS.store(std::process::id(), SeqCst);
     calls::LETS_CALLS_PASS.store(lets_calls_pass, SeqCst);
+    // The lease may have lapsed already.
+    enter_call();
     let (ready, until_ready) = mpsc::channel::<()>();
     spawn_library_thread("shoal-gate", GATE_STACK_BYTES, move || {
         request_time_slice(GATE_TIME_SLICE);

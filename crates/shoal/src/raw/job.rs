@@ -150,6 +150,7 @@ impl Job {
         };
         if settings.gate == Some(true) {
             runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
+            shoal_os::gate::leave_call(false);
         }
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
