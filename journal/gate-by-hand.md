@@ -23,11 +23,12 @@ glibc's thread for `timer_create` waits for signal 32, so each thread's own time
 |---|---|
 | The model in a process group of its own, on a lifeline | Reasoned: it would miss the terminal's and most launchers' signals, and `setsid` escapes |
 | Preload the gate into every command | Reasoned: a preload has broken tools before, and misses static ones |
-| **A warden that finds them by their keeper's variable and their descent, and stops them** | Chosen for a model's. By hand it is a thread, and knows only descent |
+| A warden that finds them by their keeper's variable and their descent, and stops them | Built. A tester's command with an environment of its own escaped, and by hand one with `&` did |
+| **The same, by a value of the unused limit on file locks** | Chosen. By hand the warden is a thread, since a fork would hold the rank's memory and its locks |
 | **A warden that holds the lifeline, with a timer of SIGKILL on itself** | Chosen for the hook. It acts even in a pause, but also at every suspension, which only a command that can be begun again bears |
 
 ## What is left
 
 - A model's command that is paused with its warden may wake first.
-- By hand, [a command that has lost its parent](../tests/known/orphan_of_a_left_out_rank_writes_on/README.md) is not found, and the Rust API does not tell the gate of its calls.
+- By hand, [a rank that is paused by itself](../tests/known/paused_rank_by_hand_does_not_stop_its_child/README.md) stops no command, and the Rust API does not tell the gate of its calls.
 - A rank that is held at a write gets no error while it is cut off.

@@ -12,4 +12,4 @@ Cases: `job_resumes_another_users_checkpoint`.
 
 **Test.** `checkpoints_belong_to_their_user` in [resuming.rs](../../tests/suite/recovery/resuming.rs).
 
-**Cost.** A file system that shows a user's files as another's, as NFS does for root, cannot be resumed from.
+**Cost.** The first fix took a job's own runs for a stranger's on a mount that maps owners, as a tester found (`own_checkpoint_is_a_strangers_on_a_squashed_mount`). A new file now tells who the user is there.

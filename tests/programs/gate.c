@@ -60,7 +60,7 @@ static void start_helpers(void) {
     struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_notify_function = write_on_time};
     require(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
     require(timer_settime(timer, 0, &(struct itimerspec){{0, 10000000}, {0, 10000000}}, NULL) == 0);
-    require(popen("while printf x >> scribbles; do sleep 0.01; done", "r"));
+    require(popen("while printf x >> scribbles; do sleep 0.01; done &", "r"));
 }
 
 /* Whenever the rank is paused, a few of its threads are only milliseconds old. */

@@ -80,11 +80,11 @@ static void wait_through_a_suspension(void) {
     REQUIRE(sigprocmask(SIG_BLOCK, NULL, &blocked) == 0 && !sigismember(&blocked, SIGTERM));
 }
 
-/* The command has left its group and lost its parent. It holds a lock for as long as it lives. */
+/* The command has left its group and its variables, and lost its parent. It holds a lock for as long as it lives. */
 static void leave_an_orphan(void) {
     char command[256];
     snprintf(command, sizeof command,
-             "setsid flock lock sh -c 'kill -KILL %d; until [ -e replaced ]; do sleep 0.05; done; touch stale' &", getppid());
+             "env -i setsid flock lock sh -c 'kill -KILL %d; until [ -e replaced ]; do sleep 0.05; done; touch stale' &", getppid());
     if (rank == 1 && !is_replacement)
         REQUIRE(system(command) == 0), pause();
     else if (rank == 1)

@@ -205,7 +205,7 @@ impl Disk {
     /// `None` if they are missing or damaged.
     pub fn read_steps(&self, label: Label, rank: Rank) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
-        open_own(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
+        self.open_own(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
         unsealed(&bytes).map(Vec::from)
     }
 
@@ -254,7 +254,7 @@ impl Disk {
         for name in names.iter().filter(|it| it.starts_with(UNFINISHED)) {
             let (Some(rank), path) = (rank_of(name), folder.join(name)) else { continue };
             let adopt = || {
-                let (mut file, mut bytes) = (open_own(&path)?, Vec::new());
+                let (mut file, mut bytes) = (self.open_own(&path)?, Vec::new());
                 file.read_to_end(&mut bytes)?;
                 if Image::open(Arc::new(bytes))
                     .is_ok_and(|it| (it.header.label, it.header.rank) == (label, rank))
@@ -281,7 +281,7 @@ impl Disk {
     ) -> Result<Image> {
         let path = self.file(label, rank);
         let attempt = || {
-            let mut file = open_own(&path)?;
+            let mut file = self.open_own(&path)?;
             let mut slot = find_slot(file.metadata()?.len() as usize)?;
             file.read_exact(&mut slot).map(|()| slot)
         };
@@ -383,7 +383,7 @@ impl Disk {
     /// Whether a later job has taken the run's place. A node that the run had left out may wake even then.
     pub fn was_removed(&self, run: u64) -> bool {
         let mut names = String::new();
-        let _ = open_own(&self.removed_runs()).and_then(|mut file| file.read_to_string(&mut names));
+        let _ = self.open_own(&self.removed_runs()).and_then(|mut file| file.read_to_string(&mut names));
         names.contains(&format!("{run:016x}")) && !self.run_folder(run).exists()
     }
 
@@ -436,7 +436,28 @@ impl Disk {
     /// A symbolic link must be the user's too.
     fn is_strangers(&self, run: u64) -> bool {
         let folder = self.run_folder(run);
-        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !is_own(it))
+        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !self.is_own(it))
+    }
+
+    /// A mount may show the user's files as another's, as NFS does root's. A new file then tells as whose.
+    fn is_own(&self, file: &Metadata) -> bool {
+        let owner_of_new_files = || {
+            let probe = self.0.join(format!("new-{:016x}", draw_id()));
+            let made = create_new(&probe).and_then(|file| file.metadata());
+            let _ = fs::remove_file(probe);
+            made.ok().map(|it| it.uid())
+        };
+        file.uid() == rustix::process::geteuid().as_raw() || Some(file.uid()) == owner_of_new_files()
+    }
+
+    /// For a file whose contents reach the model.
+    fn open_own(&self, path: &Path) -> io::Result<File> {
+        let file = open(path)?;
+        if self.is_own(&file.metadata()?) {
+            Ok(file)
+        } else {
+            Err(io::Error::other("it belongs to another user"))
+        }
     }
 
     /// Those of all the run's folders, whole or not, in ascending order.
@@ -508,16 +529,6 @@ fn exists(path: &Path) -> Result<bool> {
 
 fn open(path: &Path) -> io::Result<File> {
     above_standard(|| File::open(path))
-}
-
-fn is_own(file: &Metadata) -> bool {
-    file.uid() == rustix::process::geteuid().as_raw()
-}
-
-/// For a file whose contents reach the model.
-fn open_own(path: &Path) -> io::Result<File> {
-    let file = open(path)?;
-    if is_own(&file.metadata()?) { Ok(file) } else { Err(io::Error::other("it belongs to another user")) }
 }
 
 fn create_new(path: &Path) -> io::Result<File> {

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -36,10 +37,11 @@ pub fn withhold_launchers_files() {
     LAUNCHERS_FILES.into_iter().filter_map(number).for_each(launch::keep_from_children);
 }
 
+static MARK: LazyLock<warden::Mark> = LazyLock::new(warden::Mark::choose);
+
 /// From now on nothing that a model starts runs without this keeper's lease, or outlives the keeper.
 pub fn post_warden() -> io::Result<()> {
-    let mark = format!("{}={}:", link::VARIABLE, std::process::id());
-    warden::watch_models(link::lease(), page::word(Word::Model), &mark).map(std::mem::forget)
+    warden::watch_models(link::lease(), page::word(Word::Model), *MARK).map(std::mem::forget)
 }
 
 /// For a job that ends in good order. What the model has left running is then its launcher's business.
@@ -108,6 +110,7 @@ impl Model {
             .envs([StatusChannel::offer(their_pmi.as_fd())?])
             .stdin(input);
         launch::die_with_parent(&mut command);
+        MARK.give_to(&mut command);
         signals.relay.start_ignoring(&mut command);
         let session = Session::new(pmi, comm.size(), comm.job().program().unwrap_or(0))?;
         let child = command.spawn()?;

@@ -2,6 +2,8 @@
 
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard};
@@ -10,7 +12,7 @@ use std::{fs, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{self, Pid, Signal, WaitOptions, kill_process};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, getrlimit, kill_process, setrlimit};
 use rustix::time::Timespec;
 
 use crate::gate::{self, Timer};
@@ -126,53 +128,82 @@ fn watch(lease: &AtomicU64, find: &impl Fn() -> Vec<Pid>, mut rest: impl FnMut(D
     }
 }
 
-fn with_descendants(mut family: Vec<Pid>) -> Vec<Pid> {
-    let mut next = 0;
-    while let Some(member) = family.get(next) {
-        let new = Vec::from_iter(children(&member.to_string()).into_iter().filter(|it| !family.contains(it)));
-        family.extend(new);
-        next += 1;
+/// What a warden knows its processes by: a value of the limit on file locks, which Linux no longer enforces. Unlike a variable, a
+/// group or a parent, it stays with them whatever they do to detach.
+#[derive(Clone, Copy)]
+pub struct Mark(u64);
+
+impl Mark {
+    /// One that no other process has chosen.
+    pub fn choose() -> Self {
+        const PID_BITS: u32 = 22;
+        Self((gate::now().as_millis() as u64) << PID_BITS | u64::from(std::process::id()))
     }
-    family
+
+    /// The processes that this one starts from now on inherit it. That takes the usual hard limit, which is none.
+    fn put_on(self) {
+        let _ = setrlimit(Resource::Locks, Rlimit { current: Some(self.0), ..getrlimit(Resource::Locks) });
+    }
+
+    /// Has the child start with it.
+    pub fn give_to(self, command: &mut Command) {
+        let put_on = move || {
+            self.put_on();
+            Ok(())
+        };
+        // SAFETY: between fork and exec this makes two system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(put_on) };
+    }
+
+    /// All that have it or descend from one that has, but for the `rank` itself, which has its gate.
+    fn bearers(self, rank: Pid) -> Vec<Pid> {
+        let has_it = |pid: &Pid| {
+            let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+            // SAFETY: the call only fills in the limit, and fails for another user's process.
+            unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit) };
+            limit.rlim_cur == self.0
+        };
+        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let all = all.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        let (mut family, mut next) = (Vec::from_iter(all.filter(has_it)), 0);
+        while let Some(member) = family.get(next) {
+            let new =
+                Vec::from_iter(children(&member.to_string()).into_iter().filter(|it| !family.contains(it)));
+            family.extend(new);
+            next += 1;
+        }
+        family.retain(|&pid| pid != rank);
+        family
+    }
 }
 
-/// For a rank that has no keeper. A thread watches over its descendants, until the gate is [removed](gate::remove).
+/// For a rank that has no keeper. A thread watches over all that it has started, until the gate is [removed](gate::remove).
 pub fn watch_descendants(lease: &'static AtomicU64) -> io::Result<()> {
+    let mark = Mark::choose();
+    mark.put_on();
     let body = move || {
         gate::exempt_this_thread();
         let rest = |time| {
             thread::sleep(time);
             !gate::is_removed()
         };
-        watch(lease, &|| with_descendants(children("self")), rest);
+        watch(lease, &|| mark.bearers(process::getpid()), rest);
         signal_stopped(Signal::CONT);
     };
     spawn_library_thread("shoal-warden", GATE_STACK_BYTES, body).map(drop)
 }
 
 /// For a keeper. A process watches over all that its model starts, and kills them once the result is closed, as it is when the keeper
-/// dies. It knows them by a variable that begins with `mark`, and by their descent from one that has it.
+/// dies. Each model is to be given the `mark`.
 ///
 /// `model` has the model's number, and 0 while there is nothing to watch over. Both words must be in shared memory.
 pub fn watch_models(
     lease: &'static AtomicU64,
     model: &'static AtomicU64,
-    mark: &str,
+    mark: Mark,
 ) -> io::Result<PipeWriter> {
     let (hangup, line) = io::pipe()?;
-    let find = || {
-        let model = model.load(SeqCst);
-        let is_marked = |pid: &Pid| {
-            let variables = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
-            variables.split(|&byte| byte == 0).any(|it| it.starts_with(mark.as_bytes()))
-        };
-        let all = fs::read_dir("/proc").into_iter().filter(|_| model != 0).flatten().flatten();
-        let all = all.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-        let mut family = with_descendants(all.filter(is_marked).collect());
-        // The model has its gate.
-        family.retain(|pid| pid.as_raw_pid() as u64 != model);
-        family
-    };
+    let find = || Pid::from_raw(model.load(SeqCst) as i32).map_or(Vec::new(), |model| mark.bearers(model));
     let rest = |time: Duration| {
         let time = Timespec::try_from(time).ok();
         poll(&mut [PollFd::new(&hangup, PollFlags::IN)], time.as_ref()).unwrap_or(0) == 0
