@@ -33,6 +33,10 @@ A wrong guess: that a shorter or missing output could be refused as a recovery b
 The test machine's kernel has no NFS client, so [nfs_client.c](../tests/programs/nfs_client.c) imitates its rules over FUSE, with a mount for each rank: stale handles, renaming of open files, cached names, and a server's own clock. All results on NFS are **emulated**. Lustre and GPFS were not tried.
 The worst hazard there was found by reading: a node that still has a removed name cached takes the store's link for a spare one, and would remove the last. So every folder is opened before its names are trusted.
 
+## What it cost
+
+The code did not shrink, as had been hoped. The drafts, the commands' guard and MPI's hooks were 450 lines. The store, the guard and the lists are about 1,000 in `program`, and the keepers' part about 800 in `checkpoint`.
+
 ## What is left
 
 - A checked `mkdir` fails in a repeated set-up. Only feigning would mend that.

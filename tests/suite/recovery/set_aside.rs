@@ -219,7 +219,7 @@ fn a_set_up_that_could_not_be_repeated_is_refused_in_its_first_pass() {
     for (words, cause) in [
         ("open=r+;head", "series: the set-up changes it in place"),
         ("open=r+;head;close", "series: the set-up changes it in place"),
-        ("move=input,used", "used: the set-up renames a folder"),
+        ("move=input,used", "used: the set-up renames this folder"),
         ("sh=clear", "put SHOAL_CHECKPOINT_DIR elsewhere"),
         ("open=w;directory=other", "series: the set-up writes it, and only then sets SHOAL_CHECKPOINT_DIR"),
         ("sh=begin;directory=other", "series: the set-up writes it, and only then sets SHOAL_CHECKPOINT_DIR"),

@@ -293,7 +293,8 @@ impl Aside {
         self.folders = folders_of(wishes.keys()).into_iter().map(Into::into).collect();
         self.save()?;
         store.refresh(&self.folders());
-        let linked = link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
+        let linked =
+            link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
         // No model starts in this pass. A keeper that was left out meanwhile has made its store again, and nobody else would look.
         let own = linked.inspect_err(|_| {
             let _ = self.put_back(false);
@@ -403,6 +404,11 @@ impl Aside {
 
 fn cannot_keep(path: &Path, cause: io::Error) -> io::Error {
     io::Error::other(format!("cannot set {} aside for the set-up: {cause}", path.display()))
+}
+
+/// For a keeper.
+pub fn has_files_aside() -> bool {
+    Aside::read().is_ok_and(|it| it.is_guarded)
 }
 
 /// For a keeper whose job ends, perhaps in a set-up. If some `models_may_run`, each keeper puts back only its own files.

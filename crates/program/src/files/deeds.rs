@@ -64,19 +64,13 @@ impl Deeds {
     /// counts only once.
     pub fn of_log(log: &[u8], spared: &OsStr, is_headed: impl Fn(&Path) -> bool) -> io::Result<Self> {
         let (mut own, mut tried) = (Self::default(), BTreeSet::new());
-        for (change, spelt, before) in
-            changes::entries(log).filter(|it| !it.1.iter().any(|name| name == spared))
-        {
+        // Python's compiled modules may be other jobs' too.
+        let is_spared = |path: &Path| path.iter().any(|name| name == spared || name == "__pycache__");
+        for (change, spelt, before) in changes::entries(log).filter(|it| !is_spared(it.1)) {
             let Some(path) = resolve(spelt, change < Change::Add) else { continue };
-            if change == Change::MoveHere
-                && path.is_dir()
-                && !path.is_symlink()
-                && Stamp::of(&path).differs_from(before)
-            {
-                return Err(refuse(
-                    &path,
-                    "the set-up renames a folder to this name; do that in the job's script",
-                ));
+            // A move that has failed for want of its folder would succeed the next time.
+            if change >= Change::MoveAway && path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+                return Err(refuse(&path, "the set-up renames this folder; do that in the job's script"));
             }
             if !path.symlink_metadata().is_ok_and(|it| it.is_file())
                 || ["/proc", "/sys"].iter().any(|it| path.starts_with(it))

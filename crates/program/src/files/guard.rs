@@ -40,8 +40,10 @@ static DEMANDS: &[&Import] = imports! {
     c"mmap64" => map,
 };
 
-/// What this process has added to the store, and its holds on that.
-pub(super) static ADDED: Mutex<BTreeMap<Root, (Option<File>, Vec<PathBuf>)>> = Mutex::new(BTreeMap::new());
+/// A hold on a root, and the files that this process has added to it.
+type Added = (Option<File>, Vec<PathBuf>);
+
+pub(super) static ADDED: Mutex<BTreeMap<Root, Added>> = Mutex::new(BTreeMap::new());
 
 /// The names that the set-up has given to kept files, with those files' own.
 pub(super) static ALIASES: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());

@@ -9,7 +9,7 @@ use std::{fs, io};
 use super::changes::{Change, sync_path};
 use super::manifest::{Manifest, path_of, read_end};
 use super::setup::{format_at, refuse};
-use super::store::identity;
+use super::store::{identity, with_suffix};
 use crate::open_files::cannot_write;
 
 /// One that the checkpoint has, and that this pass has yet to open or has emptied.
@@ -28,11 +28,11 @@ fn all() -> MutexGuard<'static, Vec<Series>> {
 
 impl Series {
     fn copy(&self) -> PathBuf {
-        self.path.with_added_extension("before-recovery")
+        with_suffix(&self.path, ".before-recovery")
     }
 
     fn save(&mut self) -> io::Result<()> {
-        let (copy, unfinished) = (self.copy(), self.copy().with_added_extension("new"));
+        let (copy, unfinished) = (self.copy(), with_suffix(&self.copy(), ".new"));
         fs::copy(&self.path, &unfinished).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
         sync_path(&unfinished).and_then(|()| fs::rename(&unfinished, &copy))?;
         self.is_copied = true;

@@ -408,7 +408,7 @@ fn remove_folders(folder: &Path) {
 fn keep_beside(path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
     for number in 1.. {
         let beside =
-            path.with_added_extension(if number == 1 { "set-up".into() } else { format!("set-up-{number}") });
+            with_suffix(path, &if number == 1 { ".set-up".into() } else { format!(".set-up-{number}") });
         match fs::hard_link(path, &beside) {
             Err(cause) if cause.kind() == AlreadyExists && !is_same(path, &beside) => continue,
             Err(cause) if matches!(cause.kind(), AlreadyExists | NotFound) => break,
@@ -437,6 +437,10 @@ pub(super) fn is_start_of(start: &Path, whole: &Path) -> bool {
         }
     };
     compare().unwrap_or(false)
+}
+
+pub(super) fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    OsString::from_iter([path.as_os_str(), suffix.as_ref()]).into()
 }
 
 pub(super) fn identity(path: &Path) -> Option<(u64, u64)> {
