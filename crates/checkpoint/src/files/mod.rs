@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::{env, io, path};
 
-use shoal::init::settings::Settings;
+use shoal::init::settings::{Resume, Settings};
 use shoal::link::shelf;
 use shoal::{Communicator, Rank};
 use shoal_keeper::Moment;
@@ -52,9 +52,18 @@ fn settings() -> Result<Settings> {
     Settings::from_env().or_else(|error| fail!(Misuse, "{error}"))
 }
 
+/// A job that has nothing to resume from would start afresh, and its set-up would empty the earlier job's files.
+fn check_resume(settings: &Settings, may_be_set_later: impl FnOnce() -> bool) -> Result {
+    if settings.resume != Resume::Off && settings.checkpoint_directory.is_none() && !may_be_set_later() {
+        fail!(Misuse, "{RESUME} is set, but {DIRECTORY} is not; set that to the earlier job's directory");
+    }
+    Ok(())
+}
+
 /// For the keepers, before any model starts. All of them call it.
 pub fn prepare_pass(comm: &Communicator, moment: Moment) -> Result<Start> {
     let (settings, mut mirror) = (settings()?, MIRROR.lock().expect("nothing panics under it"));
+    check_resume(&settings, || crate::program::names(DIRECTORY))?;
     let has_stepped = Record::<Course>::read(Course::NAME)?.has_stepped;
     if let Some(file) = mirror.take().filter(|_| moment.is_repeated && !has_stepped) {
         let mut log = vec![0; file.metadata()?.len() as usize];
@@ -92,6 +101,7 @@ pub fn enter_loop(comm: &Communicator) -> Result {
     if course.is_settled {
         return Ok(());
     }
+    check_resume(&settings, || false)?;
     let own = [DIRECTORY, RESUME].map(env::var_os);
     let is_changed = settings.checkpoint_directory.as_ref().map(std::ffi::OsString::from) != start.store.disk
         || own[1] != course.settings[1];
