@@ -50,11 +50,11 @@ pub struct Compiler {
     has_bare_sizeof: bool,
     /// Whether it has `real(10)` and calls `MPI_Type_match_size`.
     matches_extended: bool,
+    /// Whether it may have `real(4)`, though a flag has widened the default reals.
+    has_single_reals: bool,
     /// Whether it [takes a procedure's address](Code::takes_a_procedures_address), and its [count](tree::interoperable_declarations).
     pub takes_address: bool,
     pub interoperable_declarations: usize,
-    /// Whether to take the modules that leave out what Fortran 95 and 2003 object to.
-    pub has_old_modules: bool,
 }
 
 impl Compiler {
@@ -68,7 +68,7 @@ impl Compiler {
             }
         }
         let bindings = plugin.canonicalize()?.with_file_name("../../include/shoal").canonicalize()?;
-        let mut compiler = Self {
+        let compiler = Self {
             program: env::current_exe()?,
             options,
             bindings,
@@ -76,11 +76,10 @@ impl Compiler {
             of_modules: Descriptors::Native,
             has_bare_sizeof: false,
             matches_extended: false,
+            has_single_reals: false,
             takes_address: false,
             interoperable_declarations: 0,
-            has_old_modules: false,
         };
-        compiler.has_old_modules = matches!(compiler.standard(), Some("f95" | "f2003"));
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
         }
@@ -91,10 +90,6 @@ impl Compiler {
         Path::new(&self.options[0][0])
     }
 
-    pub fn standard(&self) -> Option<&str> {
-        self.last("-std=")
-    }
-
     /// What follows this start in the last option that has it.
     fn last(&self, start: &str) -> Option<&str> {
         self.options.iter().rev().find_map(|option| option[0].to_str()?.strip_prefix(start))
@@ -103,7 +98,7 @@ impl Compiler {
     /// Without the options that start with one of `left_out`.
     fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
         // The interfaces of mpif.h are Fortran 2018.
-        let is_old = matches!(self.standard(), Some("f95" | "f2003" | "f2008"));
+        let is_old = matches!(self.last("-std="), Some("f95" | "f2003" | "f2008"));
         let header = match descriptors {
             Descriptors::Wide => "wide",
             Descriptors::Native | Descriptors::C if !is_old => "buffers",
@@ -130,7 +125,10 @@ impl Compiler {
             Descriptors::C => format!("{kinds}-c"),
             Descriptors::None => format!("{kinds}-a"),
         };
-        let modules = if self.has_old_modules { format!("old-{modules}") } else { modules };
+        let modules = match self.last("-std=") {
+            Some("f95" | "f2003") => format!("old-{modules}"),
+            _ => modules,
+        };
         command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
         let is_kept = |option: &&Vec<OsString>| {
             !left_out.iter().any(|it| option[0].as_bytes().starts_with(it.as_bytes()))
@@ -189,7 +187,11 @@ impl Compiler {
 
     /// The common blocks by which `blocks.c` tells the library what a call cannot show.
     fn marks(&self) -> impl Iterator<Item = &str> {
-        let all = [(self.has_bare_sizeof, "bare_sizeof"), (self.matches_extended, "matches_extended")];
+        let all = [
+            (self.has_bare_sizeof, "bare_sizeof"),
+            (self.matches_extended, "matches_extended"),
+            (self.has_single_reals, "single_reals"),
+        ];
         all.into_iter().filter_map(|(is_due, name)| is_due.then_some(name))
     }
 
@@ -239,7 +241,8 @@ impl Compiler {
         self.matches_extended = code.callees().any(|name| name.contains("mpi_type_match_size"))
             && tree::wide_kinds(&code.0) & EXTENDED != 0;
         let procedures = || code.callees().filter_map(Procedure::named);
-        if procedures().next().is_none() {
+        let may_mix_reals = self.last("-fdefault-real-8").is_some() && self.last("-freal-4-real-").is_none();
+        if procedures().next().is_none() && !may_mix_reals {
             return Ok(Some(Vec::new()));
         }
 
@@ -249,7 +252,7 @@ impl Compiler {
         let preprocessed = [&OUTPUTS[..], &["-cpp"]].concat();
         let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
         let mut parse_tree = dump(self.source(), &OUTPUTS)?;
-        if parse_tree.is_none() {
+        if parse_tree.is_none() && procedures().next().is_some() {
             for text in printable::of(&self.preprocessed_source(descriptors)?) {
                 fs::write(&copy, bytes_of(&text))?;
                 parse_tree = dump(&copy, &preprocessed)?;
@@ -257,6 +260,13 @@ impl Compiler {
                     break;
                 }
             }
+        }
+        self.has_single_reals = may_mix_reals
+            && parse_tree
+                .as_ref()
+                .is_none_or(|tree| ["(REAL 4", "(COMPLEX 4"].iter().any(|it| tree.contains(it)));
+        if procedures().next().is_none() {
+            return Ok(Some(Vec::new()));
         }
         let parse_tree = parse_tree.unwrap_or_default();
         self.takes_address = code.takes_a_procedures_address();
