@@ -13,7 +13,7 @@ Its first record names the job and the pass, and its writer keeps it locked.
 | This pass | | Leaves it |
 | An earlier pass of this job | Apply it, even if a held writer has it locked | The same |
 | Another job that lives | Fail | Leaves it. The first write then fails |
-| Another job that has ended | Apply it, since they resume that run | Applies it if the job has resumed, and otherwise removes it |
+| Another job that has ended | Apply it, since they resume that run | Applies it if `SHOAL_RESUME` is on, even with no checkpoint, and otherwise removes it |
 
 A reader never applies it. A first plan had a new job refuse another's log. But HDF5 opens each file that it is about to create, so that refused every new run in the folder of a crashed one.
 

@@ -7,7 +7,7 @@
  *   defines  a classic file that the set-up leaves in define mode
  *
  * After the step in CRASH it dies once, and after that in ABORT it aborts. After that in RUN it runs the shell script `command`.
- * It makes those from FIRST to LAST.
+ * It makes those from FIRST to LAST. With LOOKS, its set-up opens any history for reading.
  */
 #define _GNU_SOURCE
 #include <mpi.h>
@@ -113,8 +113,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     habit = argv[1], members += !strcmp(habit, "members");
     nc_set_chunk_cache(20000, 7, 0.75);
-    /* Many a model looks whether there is a history. */
-    if (rank == 0 && !strcmp(habit, "plain") && !nc_open("history.nc", NC_NOWRITE, &file))
+    if (rank == 0 && setting("LOOKS", 0) && !nc_open("history.nc", NC_NOWRITE, &file))
         nc_close(file);
     if (rank == 0 && !strcmp(habit, "defines"))
         create(&file);

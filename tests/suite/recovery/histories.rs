@@ -49,7 +49,9 @@ fn an_undo_log_is_private() {
 fn another_job_leaves_a_living_writers_file_alone() {
     let (shoal, model) = (built("prefix/bin/shoal", "make"), model());
     let job = format!("{} run -n 1 -- {} plain", shoal.display(), model.path().display());
-    assert_whole_beside(&format!("! env -i SHOAL_CHECKPOINT_DIR=saved {job} && [ -e {LOG} ]"));
+    assert_whole_beside(&format!("! env -i LOOKS=1 SHOAL_CHECKPOINT_DIR=saved {job} && [ -e {LOG} ]"));
+    // This one does get to its set-up, and is then refused the file by HDF5's lock.
+    assert_whole_beside(&format!("! env -i LOOKS=1 FIRST=5 {job} && [ -e {LOG} ]"));
 }
 
 #[test]
@@ -84,6 +86,15 @@ fn a_file_that_no_checkpoint_lists_is_mended_too() {
     let site = Site::new();
     assert!(run(&site, "LAST=12", "plain").status.success());
     assert_recovers(&site, "FIRST=12 CRASH=19", "plain");
+}
+
+#[test]
+fn a_job_that_is_queued_again_before_any_checkpoint_mends_an_older_history() {
+    let site = Site::new();
+    assert!(run(&site, "LAST=12", "plain").status.success());
+    assert_failed(&run(&site, "FIRST=12 ABORT=19", "plain"), "MPI_Abort");
+    let run = run(&site, "FIRST=12 SHOAL_RESUME=on", "plain");
+    assert!(run.status.success(), "{run}");
 }
 
 #[test]

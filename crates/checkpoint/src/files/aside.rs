@@ -78,8 +78,8 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     }
     let lists = own.find_lists(comm, start, resume)?;
     course.change(|it| it.clone_from(&own))?;
-    (start.job_began_ns, start.has_stepped, start.has_resumed) =
-        (own.began_ns, own.has_stepped, own.origin().is_some());
+    (start.job_began_ns, start.has_stepped, start.may_resume) =
+        (own.began_ns, own.has_stepped, resume != Resume::Off);
     (start.has_checkpoint, start.is_blind) = (lists.has_checkpoint, lists.is_blind && !own.has_stepped);
     let mut aside = Aside {
         store: Some(start.store.clone()),

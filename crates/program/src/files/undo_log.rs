@@ -202,12 +202,17 @@ pub fn forget(path: &Path) -> io::Result<()> {
 
 /// For a file of the run that the `job` goes on with, while none of its models writes it. Takes it back to when it was last whole.
 pub fn mend(path: &Path, job: u64) -> io::Result<()> {
+    mend_as(path, job, true)
+}
+
+/// A file that is on no checkpoint's list may be made anew between two jobs.
+fn mend_as(path: &Path, job: u64, is_listed: bool) -> io::Result<()> {
     if let Some(found) = Found::beside(path) {
         let is_own = found.is_of(job);
         if found.is_locked && !is_own {
             return Err(cannot_write(path, io::Error::other("another job is writing it")));
         }
-        if !found.apply(path).map_err(|cause| cannot_write(path, cause))? && !is_own {
+        if !found.apply(path).map_err(|cause| cannot_write(path, cause))? && !is_own && is_listed {
             let advice = "if the file is whole, as from a backup, remove that log";
             let cause = format!("{} is of another state of it; {advice}", log_of(path).display());
             return Err(cannot_write(path, io::Error::other(cause)));
@@ -232,11 +237,11 @@ pub fn before_opening(path: &CStr, flags: c_int) -> io::Result<()> {
     }
     let (path, start) = (&fs::canonicalize(OsStr::from_bytes(path.to_bytes()))?, start::get());
     match Found::beside(path)
-        .map(|it| (it.is_of_this_pass(), it.is_of(start.store.job) || !it.is_locked && start.has_resumed))
+        .map(|it| (it.is_of_this_pass(), it.is_of(start.store.job) || !it.is_locked && start.may_resume))
     {
         Some((false, false)) => forget(path),
-        Some((false, true)) => mend(path, start.store.job),
-        None if start.is_guarded() => mend(path, start.store.job),
+        Some((false, true)) => mend_as(path, start.store.job, false),
+        None if start.is_guarded() => mend_as(path, start.store.job, false),
         _ => Ok(()),
     }
 }
