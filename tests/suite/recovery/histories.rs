@@ -92,6 +92,7 @@ fn a_file_that_no_checkpoint_lists_is_mended_too() {
 fn a_job_that_is_queued_again_before_any_checkpoint_mends_an_older_history() {
     let site = Site::new();
     assert!(run(&site, "LAST=12", "plain").status.success());
+    site.shell("rm -r saved");
     assert_failed(&run(&site, "FIRST=12 ABORT=19", "plain"), "MPI_Abort");
     let run = run(&site, "FIRST=12 SHOAL_RESUME=on", "plain");
     assert!(run.status.success(), "{run}");
