@@ -32,6 +32,10 @@ program single
       call MPI_Sendrecv_replace(narrow, 3, MPI_REAL, rank, 0, rank, 0, MPI_COMM_WORLD, status, error)
       call MPI_Get_count(status, MPI_REAL, length, error)
       call check(length == 3, 'a count of reals of 4 bytes')
+    case ('i')
+      call MPI_Bcast(narrow, 0, MPI_REAL, 0, MPI_COMM_WORLD, error)
+    case ('s')
+      call MPI_Type_size(MPI_REAL, length, error)
     case ('4', '8')
       call check(size_in_c(MPI_REAL) == iachar(uses(at:at)) - iachar('0'), 'the size in C')
     end select

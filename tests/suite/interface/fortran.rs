@@ -901,10 +901,10 @@ fn a_leak_checker_finds_nothing_of_the_librarys() {
 fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guessed_otherwise() {
     let compile = r#""$PREFIX/bin/mpifort" -fdefault-real-8 -c "$2" "$3"; "$PREFIX/bin/mpifort" "$4" ./*.o"#;
     let run = built_by_shell("check.f90 single.f90 size_in_c.c", compile, "-");
-    for uses in ["nwn", "nc4n", "w8w"] {
+    for uses in ["nwn", "nc4n", "w8w", "ins", "wsi"] {
         run(uses).assert_passed();
     }
-    for uses in ["8", "w8n", "wnc", "n4w"] {
+    for uses in ["8", "si", "sn", "w8n", "wnc", "n4w"] {
         assert_refused(&run(uses), UNKNOWN_SIZE);
     }
     built_by_shell("check.f90 only_wide.f90 size_in_c.c", compile, "-")("").assert_passed();

@@ -293,7 +293,8 @@ impl Aside {
         self.folders = folders_of(wishes.keys()).into_iter().map(Into::into).collect();
         self.save()?;
         store.refresh(&self.folders());
-        let linked = link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
+        let linked =
+            link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
         // No model starts in this pass. A keeper that was left out meanwhile has made its store again, and nobody else would look.
         let own = linked.inspect_err(|_| {
             let _ = self.put_back(false);

@@ -18,6 +18,8 @@ const NARROW_GUESS: u8 = 4;
 const WIDE_GUESS: u8 = 8;
 /// The plug-in has seen `real(4)` in a file whose default reals are wide.
 const NARROW_DECLARATION: u8 = 16;
+/// A call has moved nothing, but had buffers of `real(4)`. Other ranks most likely use theirs.
+const IDLE_NARROW_BUFFER: u8 = 32;
 
 /// Which of those this process has had.
 static SEEN: AtomicU8 = AtomicU8::new(0);
@@ -26,7 +28,8 @@ fn note(event: u8) {
     if SEEN.load(Relaxed) & event == 0 {
         let seen = SEEN.fetch_or(event, Relaxed) | event;
         let has = |both| seen & both == both;
-        if has(NARROW_BUFFER | WIDE_GUESS) || has(WIDE_BUFFER | NARROW_GUESS) {
+        let is_in_doubt = has(IDLE_NARROW_BUFFER | WIDE_GUESS) && !has(WIDE_BUFFER);
+        if is_in_doubt || has(NARROW_BUFFER | WIDE_GUESS) || has(WIDE_BUFFER | NARROW_GUESS) {
             kinds::refuse_unconfirmed();
         }
     }
@@ -53,12 +56,15 @@ pub unsafe fn fit(datatype: &mut Handle, buffers: &[(bool, Ref)]) {
     let numbers = buffers.iter().filter_map(|&(is_used, buffer)| unsafe {
         (is_used && section::first(buffer) != sentinel::IN_PLACE).then(|| section::number(buffer))
     });
-    match numbers.reduce(|all, next| all.filter(|_| all == next)).flatten() {
-        Some(Number::Real(4)) => {
+    // SAFETY: the caller's contract. Even an unused buffer has a descriptor.
+    let is_narrow = |&(_, buffer): &(bool, Ref)| unsafe { section::number(buffer) } == Some(Number::Real(4));
+    match numbers.reduce(|all, next| all.filter(|_| all == next)) {
+        None if buffers.iter().any(is_narrow) => note(IDLE_NARROW_BUFFER),
+        Some(Some(Number::Real(4))) => {
             note(NARROW_BUFFER);
             *datatype = narrow;
         }
-        Some(Number::Real(8)) => note(WIDE_BUFFER),
+        Some(Some(Number::Real(8))) => note(WIDE_BUFFER),
         _ => {}
     }
 }

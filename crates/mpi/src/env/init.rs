@@ -80,7 +80,6 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
     let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
     job.expect_threads(thread_level == THREAD_MULTIPLE);
-    job.expect_revocations(shoal_program::exit::is_named("libmpi", &["MPIX_Comm_revoke"]));
     INITIALIZED.get_or_init(|| Initialized { job, thread_level, pid: process::id() });
     IS_MAIN_THREAD.set(true);
     provided.set(thread_level);

@@ -76,6 +76,8 @@ impl Handler {
         let handler = Self { errhandler, is_file_default: false }.counted();
         if !handler.is_fatal() {
             shoal::progress::ending::set_errors_fatal(false);
+            // Until now a revocation would have ended the job as surely as a deadlock does.
+            _ = init::get().map(|job| job.expect_revocations(true));
         }
         Ok(handler)
     }

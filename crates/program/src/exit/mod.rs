@@ -52,7 +52,7 @@ pub use self::call_site::{CallPath, call_path, call_site, last_call_site};
 pub(crate) use self::cpp::parse_mapping;
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, forget_output, save_output};
-pub use self::shield::{hide_crash, is_named, may_call, raise_shield};
+pub use self::shield::{hide_crash, may_call, raise_shield};
 pub(crate) use self::signals::REQUESTS_TO_END;
 pub(crate) use self::stack::with_room;
 pub use self::stack::with_room_to_start;

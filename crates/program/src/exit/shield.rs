@@ -56,16 +56,11 @@ fn is_linked_with(library: &str) -> bool {
 
 /// Whether the executable is linked with `library`, and some other object names a function that starts with one of `prefixes`.
 pub fn may_call(library: &str, prefixes: &[&str]) -> bool {
-    is_named(library, prefixes) && is_linked_with(library)
-}
-
-/// Whether some loaded object other than `library` names a function that starts with one of `prefixes`.
-pub fn is_named(library: &str, prefixes: &[&str]) -> bool {
     let mut is_named = false;
     elf::for_each(Listing::Locked, None, &mut |object| {
         is_named |= !object.is_named(library) && prefixes.iter().any(|prefix| object.has_name_like(prefix));
     });
-    is_named
+    is_named && is_linked_with(library)
 }
 
 fn split() -> io::Result<()> {

@@ -433,7 +433,7 @@ impl Job {
         self.runtime.with(|engine| engine.fabric().expect_threads(is_threaded));
     }
 
-    /// Says whether the program may revoke communicators. Some ranks that wait for each other are then no deadlock.
+    /// Says whether the program would outlive a revocation. Some ranks that wait for each other are then no deadlock.
     pub fn expect_revocations(&self, are_expected: bool) {
         self.runtime.with(|engine| engine.expect_revocations(are_expected));
     }

@@ -13,7 +13,7 @@
 //! entered, and need ask nobody. An initiator that is in a collective itself asks a process that it keeps waiting in
 //! another, which confirms only if it has not entered the first. A cycle through more collectives is not found.
 //!
-//! Any rank can end a wait by revoking. So in a program that may do that, the initiator goes on to query all other ranks.
+//! Any rank can end a wait by revoking. So in a program that would outlive that, the initiator goes on to query all other ranks.
 //!
 //! A confirmation travels behind all that its author has sent. So whoever was the first to stir after joining
 //! a deadlock probe that succeeds would have been woken by one that had stirred earlier still. There is none.
@@ -176,15 +176,15 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    /// Says whether the program may revoke communicators.
+    /// Says whether the program would outlive a revocation.
     pub fn expect_revocations(&mut self, are_expected: bool) {
         self.worker.health.deadlock_probes.expects_revocations = are_expected;
     }
 
-    /// The ranks other than `peers` that may revoke. Nothing is known here of what another program does.
+    /// The ranks other than `peers` that may revoke.
     fn bystanders(&self, peers: &BTreeSet<Process>) -> Vec<Process> {
         let (config, health) = (&self.worker.config, &self.worker.health);
-        let may_revoke = health.deadlock_probes.expects_revocations || !config.other_programs.is_empty();
+        let may_revoke = health.deadlock_probes.expects_revocations;
         let ranks = 0..if may_revoke { config.spare_processes().start } else { 0 };
         ranks
             .filter(|it| *it != config.me && !peers.contains(it) && !health.failed.contains_key(it))

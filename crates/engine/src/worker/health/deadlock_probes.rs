@@ -65,7 +65,7 @@ pub(crate) struct DeadlockProbes {
     /// The history, if it has been so for [`DEADLOCK_SUSPICION`] and a probe is due.
     pub stale_history: Option<u64>,
     pub has_warned: bool,
-    /// The program may revoke, so any process that is not stuck may yet end a wait.
+    /// The program would outlive a revocation, so any process that is not stuck may yet end a wait.
     pub expects_revocations: bool,
 }
 
