@@ -55,11 +55,12 @@ fn the_report_survives_the_death_of_every_node_that_all_would_ask() {
     assert_reports(&run, 4, &["has died"]);
 }
 
-/// The latency stands for the crowded cores of nodes that have to answer a thousand others.
+/// The first nodes stop shortly before the error. That stands for arbiters on crowded cores, which a thousand others ask.
 #[test]
 fn a_silent_node_among_many_is_reported_once_though_those_that_all_ask_are_slow() {
-    let faults = "--fault slow:node=0..4:latency=300ms@200ms --fault pause:node=20@200ms";
-    assert_reports(&mishap("endless", "96x1").options(faults).run(), 1, &["on node node20"]);
+    let faults =
+        "--fault pause:node=20@200ms --fault slow:node=5..95:latency=50ms@200ms --fault pause:node=0..4@6s";
+    assert_reports(&mishap("endless", "96x1").options(faults).run(), 1, &["paused or cut off"]);
 }
 
 #[test]
