@@ -10,6 +10,8 @@ shift 3
 folder=$(mktemp -d)
 trap 'rm -r "$folder"' EXIT
 "$prefix/bin/mpicc" -O2 -o "$folder/outlast" "$(dirname "$0")/outlast.c"
+# Each machine has another folder.
+export SHOAL_ROLE=outlast
 lost=$((ranks * ($# ? nodes : 1)))
 for round in 1 2; do
     echo "$(date +%s.%3N) launch $round"
