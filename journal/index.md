@@ -55,6 +55,7 @@
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
 - [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.

@@ -512,6 +512,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Another user could share a port of the job's](shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](shared-windows.md)
 - [`Communicator::ship` dropped a block if a rank was listed twice](ship-drops-a-block.md)
+- [A short cut set off a storm of repairs, which ended the job](short-cut-sets-off-a-storm-of-repairs.md)
 - [Numbers that are cut short, or wrap](short-numbers.md)
 - [After a short outage, a node that came back late was left out](short-outage-evicts-a-late-node.md)
 - [A partition that was never sent had arrived](short-partitioned-message.md)
@@ -563,6 +564,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A stale detour undid the return to the direct path](stale-detour-undoes-a-return.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](stale-handles.md)
 - [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](stale-pmi-fd.md)
+- [A link's stall and a rank's pause were added up](stall-and-pause-are-added-up.md)
 - [Stalled communicators put off the error of another](stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](stalled-deletion.md)
 - [A survivor read on in its standard input](standard_input_is_not_parked_by_a_recovery.md)
@@ -657,6 +659,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A message that waited for a free connection neither left nor failed](waiting-for-room.md)
 - [The wait for the chair kept starting afresh](waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](waits-for-spares.md)
+- [A node that woke on a slow link withdrew its heartbeats](waking-node-withdraws-its-heartbeats.md)
 - [What no launcher tells](what-launchers-do-not-tell.md)
 - [A widened `MPI_REAL` was refused for one count only](wide-real-is-refused-for-a-count-of-two.md)
 - [A wildcard receive hung on the second lost rank](wildcard-and-a-second-loss.md)

@@ -33,6 +33,10 @@ pub struct Isolation {
     /// When an answer to a ping last came, and when the latest ping to be answered promptly had left.
     answered_at: Duration,
     prompt_at: Duration,
+    /// How long the latest answer took.
+    round_trip: Duration,
+    /// When the checks were last not [failing](Checks::Failing).
+    hopeful_at: Duration,
     /// The latest absence, until a check passes or it is clear that none is being made.
     absence: Option<Absence>,
     /// Whether the node keeps its heartbeats to itself.
@@ -51,8 +55,8 @@ struct Absence {
 
 impl Isolation {
     pub fn note_answer(&mut self, asked_at: Duration, clock: Duration) {
-        self.answered_at = clock;
-        if clock <= asked_at + PROMPT_ANSWER {
+        (self.answered_at, self.round_trip) = (clock, clock - asked_at);
+        if self.round_trip <= PROMPT_ANSWER {
             self.prompt_at = asked_at;
         }
     }
@@ -69,8 +73,14 @@ impl Isolation {
             self.absence = None;
         }
         self.absence.take_if(|it| checks == Checks::Unknown && clock >= it.ended_at + SUSPICION);
-        self.is_cut_off =
-            checks == Checks::Failing && self.absence.is_none_or(|it| clock >= it.ended_at + FAILING_CHECKS);
+        if checks != Checks::Failing {
+            self.hopeful_at = clock;
+        }
+        // A check takes three round trips, and one that is slow has not failed.
+        let time_to_pass = (4 * self.round_trip).clamp(FAILING_CHECKS, 2 * FAILING_CHECKS);
+        let began_at = self.hopeful_at.saturating_sub(FAILING_CHECKS);
+        let counted_from = self.absence.map_or(began_at, |it| began_at.max(it.ended_at));
+        self.is_cut_off = checks == Checks::Failing && clock >= counted_from + time_to_pass;
         let is_in_vain = matches!(checks, Checks::Overdue | Checks::Failing);
         // After a longer absence the others have had their error, or were suspended too.
         let counts = |it: &Absence| it.length < SILENCE && self.prompt_at >= it.ended_at;

@@ -58,7 +58,8 @@ pub const DISTRUST: Duration = Duration::from_secs(5);
 pub const WAKING: Duration = Duration::from_millis(1500);
 /// The most that a process's silence counts for while the rest of its node may still be waking.
 pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
-/// How long a node's checks must have been failing since it was last paused or deaf, for it to be cut off.
+/// How long it takes for a node's checks to be [failing](super::Checks::Failing). They get as long again after the node was
+/// paused or deaf, and up to twice as long if round trips are slow.
 pub const FAILING_CHECKS: Duration = Duration::from_millis(800);
 /// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
 pub const SUCCESSION: Duration = Duration::from_secs(1);

@@ -530,10 +530,11 @@ const _: () = {
     assert!(end_before(ERROR_DEADLINE, &[LEAST_CALM, SILENCE_FOUND]));
     // No path leads to a peer that still computes.
     assert!(end_before(ERROR_DEADLINE, &[TEST_PERIOD, LINK_TIMEOUT, BEAT, BEAT]));
-    // A node passes heartbeats but no data. The checks that follow a failed one begin two ticks apart.
+    // A node passes heartbeats but no data. The checks that follow a failed one begin two ticks apart, and the agent
+    // waits as long again if round trips are slow.
     assert!(end_before(
         ERROR_DEADLINE,
-        &[CHECK_PERIOD, TICK.saturating_mul(2 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
+        &[CHECK_PERIOD, TICK.saturating_mul(4 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
     ));
 };
 

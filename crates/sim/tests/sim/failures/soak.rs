@@ -85,9 +85,8 @@ fn no_call_takes_a_minute_though_it_makes_many_round_trips_on_a_lossy_link() {
     assert!(slow.is_empty(), "these seeds are slow: {slow:?}");
 }
 
-/// A known issue: see journal/bugs/damage-behind-a-pause.md. Once it is mended, expect no panic.
+/// See journal/bugs/damage-behind-a-pause.md.
 #[test]
-#[should_panic(expected = "the pause put off the error")]
 fn damage_is_an_error_in_time_though_its_sender_pauses() {
     let late = failing_for("after it was due", &[32_318]);
     assert!(damage_is_in_time(Duration::ZERO), "it is late even with no pause");
