@@ -61,8 +61,8 @@ So a stall that nobody has seen end still counts, and the second run fails: its 
 These follow from the rules, and have not all been run.
 
 - A broken link is reported up to 1.9 s later if one of its ends is silent meanwhile. That is within 10 s unless the fault was itself noticed late, as when the last frame had already reached the peer's kernel.
-- A link that carries no data yet needs its 10 trials, or 36 once trials have been chancy, and makes none while its far end is silent. After a pause of 6 s the second kind can be about 2 s late.
-- A node that wakes behind a bad port, with round trips of over 0.4 s, is found cut off 7.2 s after its checks fail, and not counted from its pause.
+- A link that carries no data yet gets no trial while its far end is silent. So after a long silence it is judged by 10 trials, even on a lossy network, where it would otherwise get 36.
+- A node that wakes behind a bad port, with round trips of over 0.4 s, is found cut off 7.2 s after its checks fail, and not counted from its pause. It looks like one that wakes behind a queue. `also_if_it_wakes_to_slow_round_trips` is expected to fail.
 - If one rank's port is blocked, the rank that sends to it stops, and other ranks cross that link, the error comes 7.2 s after the stop.
 - The directory has 8 more bytes for each process.
 

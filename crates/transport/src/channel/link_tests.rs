@@ -166,6 +166,9 @@ impl Doubt {
     }
 
     fn is_proven(&self, least_trials: u8) -> bool {
+        // A silence has taken the time of two trials a tick.
+        let missed = u8::try_from(2 * self.explained.time.as_millis() / TICK.as_millis()).unwrap_or(u8::MAX);
+        let least_trials = least_trials.saturating_sub(missed).max(LEAST_FAILED_TESTS);
         self.age >= LINK_TIMEOUT
             && self.calm >= LEAST_CALM
             && self.trials >= least_trials

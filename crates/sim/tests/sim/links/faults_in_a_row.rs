@@ -183,6 +183,21 @@ fn when_a_node_loses_large_packets_and_is_away_for_some_of_that_time() {
     }
 }
 
+/// A known issue: see journal/stalled-machines.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "with the last fault after")]
+fn also_if_it_wakes_to_slow_round_trips() {
+    let faults: [Fault; 4] = [
+        (0, &|it| {
+            (1..3).for_each(|node| [(0, node), (node, 0)].into_iter().for_each(|(a, b)| it.limit_size(a, b)))
+        }),
+        (0, &|it| it.set_paused(0, true)),
+        (0, &|it| it.set_latency(Duration::from_millis(300))),
+        (6000, &|it| it.set_paused(0, false)),
+    ];
+    assert_in_time(&errors(&[1; 3], &faults), &[1, 2], 6000);
+}
+
 #[test]
 fn when_a_link_has_no_way_round_and_one_end_stalls_for_a_while() {
     for (start_ms, end_ms) in [(0, 3000), (0, 6000), (1000, 7000), (3000, 5000), (3000, 9000), (6000, 9000)] {
