@@ -16,6 +16,7 @@ use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::disk::Disk;
 use crate::error::{Result, fail};
+use crate::files::course::Course;
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Doubt, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
@@ -141,7 +142,10 @@ impl Saver {
     fn open(&self, any_founder: bool) -> Result<Ledger> {
         let build = program::build();
         let (origin, finished, latest) = if any_founder {
-            let (origin, finished) = choose_origin(&self.disk, self.resume)?;
+            let (origin, finished) = match Record::<Course>::read(Course::NAME)?.choice {
+                Some(choice) => choice,
+                None => choose_origin(&self.disk, self.resume)?,
+            };
             if let Err(error) = self.disk.remove_half_written() {
                 announce(format_args!("{error}"));
             }
@@ -240,11 +244,12 @@ impl Saver {
 
     /// For a job that ends because a proof has failed. No checkpoint from after a doubted recovery may count. All ranks call it.
     pub fn withdraw_doubted(&mut self, comm: &Communicator) -> Result {
-        let (Some(Doubt { recovery, .. }), pending, job) =
+        let (Some(Doubt { recovery, saved }), pending, job) =
             (self.ledger.doubt, self.ledger.pending, self.desk.job)
         else {
             return Ok(());
         };
+        self.change(|ledger| ledger.saved = saved)?;
         self.abandon_beyond(comm, recovery, |disk| {
             let mut later =
                 disk.labels(job)?.into_iter().chain(pending).filter(|label| label.number > recovery);
@@ -433,11 +438,11 @@ impl Saver {
             return;
         }
         let tidy = move || {
-            failed.map_or(Ok(()), |label| run.disk.remove(label))?;
+            let removed = failed.map_or(Ok(()), |label| run.disk.remove(label));
             run.begin(build)?;
             hold(&run);
             let latest = failed.map_or(Ok(None), |label| run.clear_below(label))?.or(saved);
-            run.tidy(doubt.map_or(latest, |doubt| doubt.saved))
+            run.tidy(doubt.map_or(latest, |doubt| doubt.saved)).and(removed)
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }

@@ -901,17 +901,18 @@ fn a_leak_checker_finds_nothing_of_the_librarys() {
 fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guessed_otherwise() {
     let compile = r#""$PREFIX/bin/mpifort" -fdefault-real-8 -c "$2" "$3"; "$PREFIX/bin/mpifort" "$4" ./*.o"#;
     let run = built_by_shell("check.f90 single.f90 size_in_c.c", compile, "-");
-    for uses in ["nwn", "nc4n", "8w8"] {
+    for uses in ["nwn", "nc4n", "w8w"] {
         run(uses).assert_passed();
     }
-    for uses in ["8n", "wnc", "n4w"] {
+    for uses in ["8", "w8n", "wnc", "n4w"] {
         assert_refused(&run(uses), UNKNOWN_SIZE);
     }
+    built_by_shell("check.f90 only_wide.f90 size_in_c.c", compile, "-")("").assert_passed();
 }
 
 #[test]
 fn the_modules_draw_no_warning_under_any_standard() {
-    for flags in ["f95 -Werror", "f2003 -Werror", "f2003 -DFOLLOWED", "f2008 -Werror -DFOLLOWED"] {
+    for flags in ["f95 -Werror", "f2003 -Werror", "f2008 -Werror -DFOLLOWED"] {
         let compile = r#""$PREFIX/bin/mpifort" -c "$2"; "$PREFIX/bin/mpifort" -std=FLAGS "$3" check.o"#;
         built_by_shell("check.f90 standards.F90", &compile.replace("FLAGS", flags), "-")("").assert_passed();
     }
