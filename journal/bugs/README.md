@@ -634,7 +634,6 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](stale-handles.md)
 - [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](stale-pmi-fd.md)
 - [A link's stall and a rank's pause were added up](stall-and-pause-are-added-up.md)
-||||||| bd4e3ba7
 - [A stale run won over a later one, or barred it](stale-run-wins.md)
 - [Stalled communicators put off the error of another](stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](stalled-deletion.md)
