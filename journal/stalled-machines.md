@@ -36,8 +36,7 @@ Simulated. Three all-to-alls of 8,000 bytes between all pairs, one rank a node, 
 | 128 | A rack, 6 s | **Error** | 9.8 s, 7,436 |
 | 128 | All, 6 s | 10.8 s, 12,579 | 11.0 s, 9,952 |
 
-The first two rows of "Now" are from before the wait in the next paragraph. On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all cost 7.3, 9.0 and 7.3 s, with no error. That plan connects a node to about 43 others, so it is no full load.
-LARGE
+The first two rows of "Now" are from before the wait in the next paragraph. On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all cost 7.3, 9.0 and 7.3 s, with no error. That plan connects a node to about 43 others, so it is no full load. All pairs of 512 nodes have not been run. The rows for 128 and 512 nodes are from before the four round trips and the earlier search of "Wrong guesses".
 
 Emulated, on real processes: one of 16 hosts of 4 nodes is cut off for 5 s. That drew over 15,000 connects and ended the job. With the gate alone it drew 2,466. It drew 1,701 once checks no longer swept silent nodes, and the channels to a woken node kept to the budget of early standbys for a second. Those two were not measured apart. In the simulator they save up to a quarter of the connects, and can cost 0.7 s.
 
@@ -45,6 +44,7 @@ Emulated, on real processes: one of 16 hosts of 4 nodes is cut off for 5 s. That
 
 - **"A silence explains a stall for as long as it lasts."** A process that ends waits until each link is broken or served, so it then waited for a lost node for ever, and the soak failed. After 7.5 s the node is condemned, and the whole stall counts.
 - **"It is enough not to withdraw heartbeats."** When all round trips jump to 1.2 s, *every* node's checks are slow. The others then took themselves for cut off, stopped listening, and missed the woken node's first heartbeats. Hence the four round trips.
+- **"After a silence, a search can wait its usual 2.4 s."** In seed 4294968170 a link is broken from the start, and its node is cut off for 3.6 s. The detour then came so late that its relay was lost in the middle of the call, and the oracle counts such an error from the first fault. A search now begins after 1.6 s of calm.
 - **"The error for a cut rack comes of failing checks."** A trace showed none. See the first item below.
 
 ## Why two clocks are still added

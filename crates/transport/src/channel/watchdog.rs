@@ -307,7 +307,9 @@ impl Watchdog {
 
     /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
-        (self.stall + self.held_back.max(self.earlier_wait) >= delay || self.is_short_of_time())
+        // A node that has woken has answered a standby by now, unless the link was broken all along.
+        let silence = if self.stall >= DEAR_STANDBY_DELAY { self.explained.time } else { Duration::ZERO };
+        (self.stall + silence + self.held_back.max(self.earlier_wait) >= delay || self.is_short_of_time())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
