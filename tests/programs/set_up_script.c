@@ -6,7 +6,7 @@
  *   open=MODE  opens the series as a stream       head    writes the header to that       close   closes it
  *   probe      opens it with r+, or else begins it          map     maps it for writing       count   adds one to the file `count`
  *   mpi        makes it by MPI, exclusively, and keeps that open          move=FROM,TO, remove=NAME, sh=SCRIPT, cd=FOLDER
- *   directory=PATH   every rank sets SHOAL_CHECKPOINT_DIR          crash, lose (its keeper), stop (the job), quit (by finalizing), hang
+ *   directory=PATH   every rank sets SHOAL_CHECKPOINT_DIR          meet (all ranks, in a barrier), crash, lose (its keeper), stop (the job), quit (by finalizing), hang
  *
  * After step AT (17), the rank VICTIM (1) does the word FATE (crash), once. Each step also writes PLOTS (0) files to the folder `plots`.
  * Without SEEKS=0, the stream seeks to each line.
@@ -71,6 +71,7 @@ static void play(const char *variable) {
         if (when) *when++ = 0;
         if (when && atoi(when) != pass) continue;
         if (!strcmp(word, "quit")) exit(MPI_Finalize());
+        if (!strcmp(word, "meet")) MPI_Barrier(WORLD);
         if (rank == 0 || !strncmp(word, "directory", 9)) act(word);
     }
 }

@@ -176,14 +176,14 @@ fn a_model_that_always_crashes_is_given_up() {
 }
 
 #[test]
-fn a_crash_before_the_loop_is_outlived_only_if_the_program_enters_it() {
+fn a_crash_before_the_loop_is_outlived_only_if_the_program_enters_it_or_has_spares() {
     for harm in ["kill", "keeper"] {
         let settings = format!("HARM={harm} WHEN=before");
         assert_recovers(
             &kept(&Site::new(), &settings).options("--spares 1").run(),
             "going on from the beginning",
         );
-        let run = kept(&Site::new(), &format!("{settings} NO_LOOP=1")).options("--spares 1").run();
+        let run = kept(&Site::new(), &format!("{settings} NO_LOOP=1")).run();
         assert!(run.status.code() == Some(137) && starts(&run) <= 1, "{run}");
     }
 }

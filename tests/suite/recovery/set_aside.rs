@@ -144,6 +144,7 @@ fn a_private_series_keeps_its_inode_and_its_mode() {
 fn a_fault_before_the_jobs_first_protect_is_outlived() {
     let begins = "move=series,old;open=wx;head";
     for settings in [
+        format!("BEFORE={begins};crash@1;meet"),
         format!("INSIDE={begins};crash@1"),
         format!("BEFORE={begins} INSIDE=crash@1;crash@2"),
         format!("BEFORE={begins} INSIDE=lose@1"),
@@ -156,6 +157,18 @@ fn a_fault_before_the_jobs_first_protect_is_outlived() {
     }
     let site = stopped("INSIDE=open=w;head");
     assert_whole(&site, &job(&site, "INSIDE=open=w;head;crash@2 SHOAL_RESUME=on").run());
+}
+
+#[test]
+fn a_program_that_never_enters_the_loop_leaves_the_result_of_its_last_start() {
+    let site = Site::new();
+    site.shell("echo 'ls -d ../pass-* > new' > work");
+    let run = job(&site, "BEFORE=sh=work;move=new,result;crash@1;meet;quit").run();
+    assert!(run.status.success(), "{run}");
+    assert_eq!(
+        [read(&site, "result"), read(&site, "result.set-up")],
+        ["../pass-1\n../pass-2\n", "../pass-1\n"]
+    );
 }
 
 #[test]

@@ -19,7 +19,7 @@ use shoal_program::files::manifest::{path_from, path_of};
 use shoal_program::files::setup::{format_at, refuse};
 use shoal_program::files::stamp::{Stamp, await_tick, now_ns};
 use shoal_program::files::start::Start;
-use shoal_program::files::store::{Part, Root, Store};
+use shoal_program::files::store::{Newer, Part, Root, Store};
 use shoal_program::files::{Manifest, mend, sync_path};
 
 use super::course::Course;
@@ -46,6 +46,7 @@ pub struct Aside {
     mark: Option<OsString>,
     /// Some keeper may have files aside.
     is_guarded: bool,
+    has_checkpoint: bool,
     /// The models may add to the store.
     may_grow: bool,
 }
@@ -70,11 +71,11 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     let mut own = course.clone();
     own.agree(comm)?;
     start.store.disk = own.programs_directory.clone().or(start.store.disk.take());
-    Aside::take()?.put_back(false).map_err(of_system)?;
+    Aside::take()?.put_back(Newer::Goes).map_err(of_system)?;
     comm.barrier()?;
     if comm.rank() == 0 {
         let roots = start.store.signposted().into_iter().chain(start.store.all_above([]));
-        sweep(&start.store, roots, false).map_err(of_system)?;
+        sweep(&start.store, roots, Newer::Goes).map_err(of_system)?;
     }
     let lists = own.find_lists(comm, start, resume)?;
     course.change(|it| it.clone_from(&own))?;
@@ -84,6 +85,7 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     let mut aside = Aside {
         store: Some(start.store.clone()),
         is_guarded: start.is_guarded(),
+        has_checkpoint: start.has_checkpoint,
         may_grow: start.is_repeated || start.is_blind,
         ..Aside::default()
     };
@@ -125,16 +127,16 @@ fn folders_of(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> BTreeSet<Pat
 }
 
 /// Empties those of the `roots` that this job has used, or one before it.
-fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, is_ending: bool) -> io::Result<()> {
+fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, newer: Newer) -> io::Result<()> {
     for root in roots {
         if store.has_used(&root) {
-            root.empty(store, is_ending)?;
+            root.empty(store, newer)?;
         } else if store.succeeds(&root) {
             announce(format_args!(
                 "an earlier job has left its files in {}, so they are put back",
                 root.path().display()
             ));
-            root.empty(store, true)?;
+            root.empty(store, Newer::GivesWay)?;
         }
     }
     Ok(())
@@ -148,7 +150,7 @@ fn reclaim(manifest: &Manifest, store: &Store) -> Result {
     let folders = folders_of(&paths);
     loop {
         for store in [&earlier, store].into_iter().filter(|it| !it.home.is_empty() && !paths.is_empty()) {
-            sweep(store, store.all_above(&folders), false).map_err(of_system)?;
+            sweep(store, store.all_above(&folders), Newer::Goes).map_err(of_system)?;
         }
         let others = store.all_above(&folders).into_iter().filter(|it| !store.has_used(it));
         let mut taken = others.filter_map(|root| {
@@ -297,7 +299,7 @@ impl Aside {
             link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
         // No model starts in this pass. A keeper that was left out meanwhile has made its store again, and nobody else would look.
         let own = linked.inspect_err(|_| {
-            let _ = self.put_back(false);
+            let _ = self.put_back(Newer::Goes);
             self.refresh();
             self.tidy();
         })?;
@@ -375,15 +377,15 @@ impl Aside {
         Ok(())
     }
 
-    /// Gives its files their names again. If the job `is_ending`, what the set-up has written in their places stays beside them.
-    pub fn put_back(&self, is_ending: bool) -> io::Result<()> {
+    /// Gives its files their names again.
+    pub fn put_back(&self, newer: Newer) -> io::Result<()> {
         if let Some(mark) = self.mark.as_ref().map(Path::new) {
             let _ = fs::remove_file(mark).and_then(|()| fs::remove_dir(mark.with_file_name("")));
         }
         // NFS would keep the name of a note that is open.
         shelf::names()?.iter().filter(|it| it.starts_with(HOLD)).try_for_each(|it| shelf::remove(it))?;
         let paths = Vec::from_iter(self.files.keys().map(PathBuf::from));
-        self.roots().iter().try_for_each(|root| root.put_back(&paths, is_ending))
+        self.roots().iter().try_for_each(|root| root.put_back(&paths, newer))
     }
 
     fn roots(&self) -> BTreeSet<Root> {
@@ -411,15 +413,18 @@ pub fn has_files_aside() -> bool {
     Aside::read().is_ok_and(|it| it.is_guarded)
 }
 
-/// For a keeper whose job ends, perhaps in a set-up. If some `models_may_run`, each keeper puts back only its own files.
-pub fn put_back(models_may_run: bool) {
+/// For a keeper whose job ends, perhaps in a set-up. If it `has_finalized`, some models may still run, and so each
+/// keeper puts back only its own files.
+pub fn put_back(has_finalized: bool) {
     let attempt = || {
         let aside = Aside::take()?;
-        aside.put_back(true)?;
+        // A program that names the loop need not enter it. Its second run then counts, as if the user had started that.
+        let newer = if has_finalized && !aside.has_checkpoint { Newer::Stays } else { Newer::GivesWay };
+        aside.put_back(newer)?;
         aside.tidy();
-        match aside.store.as_ref().filter(|_| aside.may_grow || !models_may_run && aside.is_guarded) {
+        match aside.store.as_ref().filter(|_| aside.may_grow || !has_finalized && aside.is_guarded) {
             Some(store) => {
-                sweep(store, store.signposted().into_iter().chain(store.all_above(&aside.folders())), true)
+                sweep(store, store.signposted().into_iter().chain(store.all_above(&aside.folders())), newer)
             }
             None => Ok(()),
         }

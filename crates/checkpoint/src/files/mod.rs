@@ -20,7 +20,7 @@ use shoal_program::files::deeds::Deeds;
 use shoal_program::files::manifest::HOME;
 use shoal_program::files::setup::Setup;
 use shoal_program::files::start::{self, Start};
-use shoal_program::files::store::Store;
+use shoal_program::files::store::{Newer, Store};
 use shoal_program::files::unseen;
 
 use self::aside::{Aside, set_aside};
@@ -176,8 +176,8 @@ impl Checkpoints<'_> {
         }
         course.change(|it| it.has_stepped = true)?;
         unseen(|| {
-            aside.put_back(false)?;
-            added.iter().try_for_each(|(root, paths)| root.put_back(paths, false))
+            aside.put_back(Newer::Goes)?;
+            added.iter().try_for_each(|(root, paths)| root.put_back(paths, Newer::Goes))
         })
         .map_err(of_system)?;
         if start.is_guarded() {

@@ -67,6 +67,17 @@ impl Part {
     }
 }
 
+/// What becomes of a file that has taken a kept one's name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Newer {
+    /// The kept one replaces it.
+    Goes,
+    /// It goes beside the kept one, unless it has nothing new.
+    GivesWay,
+    /// The kept one goes beside it.
+    Stays,
+}
+
 /// The store of one pass.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Store {
@@ -329,15 +340,14 @@ impl Root {
             .collect()
     }
 
-    /// Gives these files their names again. Several processes may do it at once. With `keeps_others`, a file that has taken such a
-    /// name stays beside it, unless it has nothing new.
-    pub fn put_back(&self, paths: &[PathBuf], keeps_others: bool) -> io::Result<()> {
+    /// Gives these files their names again. Several processes may do it at once.
+    pub fn put_back(&self, paths: &[PathBuf], newer: Newer) -> io::Result<()> {
         let folders = BTreeSet::from_iter(paths.iter().flat_map(|it| it.parent()));
         // A name that another node has removed must not pass for the file's own.
         folders.iter().copied().chain([&*self.0]).for_each(refresh);
         let is_in_force = self.0.join(IN_FORCE).exists();
         for path in paths {
-            self.put_back_one(path, is_in_force, keeps_others).map_err(|cause| {
+            self.put_back_one(path, is_in_force, newer).map_err(|cause| {
                 io::Error::other(format!(
                     "cannot put {} back from {}: {cause}",
                     path.display(),
@@ -354,7 +364,7 @@ impl Root {
         Ok(())
     }
 
-    fn put_back_one(&self, path: &Path, is_in_force: bool, keeps_others: bool) -> io::Result<()> {
+    fn put_back_one(&self, path: &Path, is_in_force: bool, newer: Newer) -> io::Result<()> {
         while let Some((part, entry)) = self.find(path) {
             if part == Part::Linked && !is_in_force || is_same(&entry, path) {
                 passing(fs::remove_file(entry))?;
@@ -362,10 +372,14 @@ impl Root {
                 // The link goes first, or another process would take it for one that comes back.
                 self.unlink(path)?;
                 passing(fs::remove_file(entry))?;
+            } else if newer == Newer::Stays && path.exists() {
+                keep_beside(&entry, path, None)?;
+                passing(fs::remove_file(entry))?;
             } else {
                 let kept = identity(&entry);
-                if keeps_others && path.is_file() && !is_start_of(path, &entry) && kept.is_some() {
-                    keep_beside(path, kept)?;
+                if newer == Newer::GivesWay && path.is_file() && !is_start_of(path, &entry) && kept.is_some()
+                {
+                    keep_beside(path, path, kept)?;
                 }
                 fs::create_dir_all(path.with_file_name(""))?;
                 passing(fs::rename(entry, path))?;
@@ -375,14 +389,14 @@ impl Root {
     }
 
     /// Puts all back, and removes the root.
-    pub fn empty(&self, store: &Store, keeps_others: bool) -> io::Result<()> {
+    pub fn empty(&self, store: &Store, newer: Newer) -> io::Result<()> {
         // A keeper that was left out may yet move a file here.
         loop {
             let paths = Vec::from_iter(self.hidden().into_iter().chain(self.paths_in(Part::Linked)));
             if paths.is_empty() && self.remove(store) {
                 return Ok(());
             }
-            self.put_back(&paths, keeps_others)?;
+            self.put_back(&paths, newer)?;
         }
     }
 
@@ -404,16 +418,16 @@ fn remove_folders(folder: &Path) {
     let _ = fs::remove_dir(folder);
 }
 
-/// Another process may have put the `kept` file back meanwhile.
-fn keep_beside(path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
+/// Gives `file` a name beside `path`. Another process may have put the `kept` one in its place meanwhile.
+fn keep_beside(file: &Path, path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
     for number in 1.. {
         let beside =
             with_suffix(path, &if number == 1 { ".set-up".into() } else { format!(".set-up-{number}") });
-        match fs::hard_link(path, &beside) {
-            Err(cause) if cause.kind() == AlreadyExists && !is_same(path, &beside) => continue,
+        match fs::hard_link(file, &beside) {
+            Err(cause) if cause.kind() == AlreadyExists && !is_same(file, &beside) => continue,
             Err(cause) if matches!(cause.kind(), AlreadyExists | NotFound) => break,
             Err(_) if beside.exists() => continue,
-            Err(_) => passing(fs::rename(path, &beside))?,
+            Err(_) => passing(fs::rename(file, &beside))?,
             Ok(()) if identity(&beside) == kept => return fs::remove_file(beside),
             Ok(()) => {}
         }
