@@ -257,15 +257,15 @@ fn a_program_may_set_its_directory_before_it_writes_a_file() {
 #[test]
 fn a_job_finds_its_series_wherever_it_starts_and_wherever_the_run_has_gone() {
     let site = Site::new();
-    site.shell("mkdir one two run");
+    site.shell("mkdir other run");
     let [saved, run] = ["saved", "run"].map(|it| site.path(it).display().to_string());
     let from = |folder: &str, more: &str| {
         let settings =
             format!("-C {} MARKS={run} SHOAL_CHECKPOINT_DIR={saved} {more}", site.path(folder).display());
         job(&site, &format!("{settings} BEFORE=cd={run};open=w;head")).run()
     };
-    assert_failed(&from("one", "FATE=stop"), "MPI_Abort");
-    assert!(from("two", "SHOAL_RESUME=on").status.success());
+    assert_failed(&from("run", "FATE=stop"), "MPI_Abort");
+    assert!(from("other", "SHOAL_RESUME=on").status.success());
     assert_eq!(read(&site, "run/series"), series(30));
 
     let (old, new) = (stopped(BEGINS), Site::new());
