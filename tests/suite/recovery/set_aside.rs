@@ -144,6 +144,7 @@ fn a_private_series_keeps_its_inode_and_its_mode() {
 fn a_fault_before_the_jobs_first_protect_is_outlived() {
     let begins = "move=series,old;open=wx;head";
     for settings in [
+        format!("BEFORE={begins};crash@1;meet"),
         format!("INSIDE={begins};crash@1"),
         format!("BEFORE={begins} INSIDE=crash@1;crash@2"),
         format!("BEFORE={begins} INSIDE=lose@1"),
@@ -156,6 +157,18 @@ fn a_fault_before_the_jobs_first_protect_is_outlived() {
     }
     let site = stopped("INSIDE=open=w;head");
     assert_whole(&site, &job(&site, "INSIDE=open=w;head;crash@2 SHOAL_RESUME=on").run());
+}
+
+#[test]
+fn a_program_that_never_enters_the_loop_leaves_the_result_of_its_last_start() {
+    let site = Site::new();
+    site.shell("echo 'ls -d ../pass-* > new' > work");
+    let run = job(&site, "BEFORE=sh=work;move=new,result;crash@1;meet;quit").run();
+    assert!(run.status.success(), "{run}");
+    assert_eq!(
+        [read(&site, "result"), read(&site, "result.set-up")],
+        ["../pass-1\n../pass-2\n", "../pass-1\n"]
+    );
 }
 
 #[test]
@@ -244,15 +257,15 @@ fn a_program_may_set_its_directory_before_it_writes_a_file() {
 #[test]
 fn a_job_finds_its_series_wherever_it_starts_and_wherever_the_run_has_gone() {
     let site = Site::new();
-    site.shell("mkdir one two run");
+    site.shell("mkdir other run");
     let [saved, run] = ["saved", "run"].map(|it| site.path(it).display().to_string());
     let from = |folder: &str, more: &str| {
         let settings =
             format!("-C {} MARKS={run} SHOAL_CHECKPOINT_DIR={saved} {more}", site.path(folder).display());
         job(&site, &format!("{settings} BEFORE=cd={run};open=w;head")).run()
     };
-    assert_failed(&from("one", "FATE=stop"), "MPI_Abort");
-    assert!(from("two", "SHOAL_RESUME=on").status.success());
+    assert_failed(&from("run", "FATE=stop"), "MPI_Abort");
+    assert!(from("other", "SHOAL_RESUME=on").status.success());
     assert_eq!(read(&site, "run/series"), series(30));
 
     let (old, new) = (stopped(BEGINS), Site::new());
