@@ -10,6 +10,6 @@ Cases: `refused_job_rolls_back_a_live_history`, `undo_log_shows_a_private_file`,
 
 **Fix.** See [the design](../undo-logs.md). A recovery also turns HDF5's locks off.
 
-**Test.** The first six in [histories.rs](../../tests/suite/recovery/histories.rs).
+**Test.** The first seven in [histories.rs](../../tests/suite/recovery/histories.rs).
 
 **Cost.** Each log begins with one more record, and 16 reads of the file.

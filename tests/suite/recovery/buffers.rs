@@ -77,6 +77,11 @@ fn a_commit_flushes_hdf5_however_it_is_linked() {
 }
 
 #[test]
+fn a_commit_flushes_all_of_hdf5s_files_of_one_name() {
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["namesake"]);
+}
+
+#[test]
 fn a_file_that_a_library_has_made_before_the_loop_keeps_its_records() {
     assert_whole(&in_cpp(), &["early"]);
     assert_whole(&in_netcdf(), &["classic,early", "netcdf4,early"]);

@@ -99,7 +99,7 @@ fn a_job_that_is_queued_again_before_any_checkpoint_mends_an_older_history() {
 }
 
 #[test]
-fn a_commit_flushes_all_files_of_one_name() {
+fn files_of_one_name_each_have_their_own_log() {
     assert_recovers(&Site::new(), "CRASH=27", "members");
 }
 
