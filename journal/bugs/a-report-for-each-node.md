@@ -10,6 +10,8 @@
 
 **What failed.** That last part alone left 26 to 90 reports of 250, since few nodes had their answer in time.
 
+**What is left.** With the first two parts, 130 nodes on one core gave one report in two runs, where the last release gave 5. But 170, whose heartbeats alone fill the core, still gave 56. That was not run again with all three, and nothing was run on 1,024 nodes.
+
 **Test.** `a_silent_node_among_many_is_reported_once_though_those_that_all_ask_are_slow`. Its faults gave 16, 5 and 12 reports before, and one in each of three runs now.
 
 **Cost.** If the arbiter fails too, just as the error comes, a large job ends 1.25 s later. If the reporter does, or several arbiters, it is up to 2.5 s, and so may be over 10 s after the first fault. Jobs of up to 16 nodes keep their limits, and no call returns its error later.

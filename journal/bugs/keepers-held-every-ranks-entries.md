@@ -8,6 +8,8 @@
 
 **Fix.** [Circles, records only for leaders, and the history only for spares](../keepers-at-size.md).
 
+The new code's memory was read only among 32 and 64 ranks, which each make one circle. It was 11 and 15 MB, and 6 and 13 after a recovery, by another percentile of the processes. So the bound is counted, and not measured.
+
 **Test.** `a_circle_is_small_and_is_on_many_nodes_however_ranks_are_placed` holds the bound, and `a_spare_gets_its_ranks_environment_from_the_keepers_of_its_circle` the result. No test bounds a fence's bytes or the history's.
 
 **Cost.** If ranks differ, a spare cannot replace one that was lost together with some 32 others, evenly spread over the job. Small jobs gain nothing.
