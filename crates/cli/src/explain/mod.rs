@@ -74,7 +74,7 @@ pub fn explain(options: &Options) -> Result<()> {
         shoal_plan::candidates(&layout, &call, &machine),
         shoal_plan::choose(&layout, &call, &machine, None),
     );
-    candidates.sort_by_key(|candidate| candidate.name != chosen.name);
+    candidates.sort_by_key(|candidate| (candidate.name != chosen.name, candidate.cost.time_ns));
     let rows: Vec<_> = candidates.iter().map(row).collect();
     let (reason, machine) = (reason(&rows, merit(&candidates)), print::machine(&machine));
     let mut text = if options.json {
