@@ -103,6 +103,7 @@
 - [gate-by-hand](gate-by-hand.md): calls pass the gate, and wardens hold what a rank has started.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [output-after-a-commit](output-after-a-commit.md): where a stream stands after a recovery, and what no pass writes again.
+- [seeded-set-ups](seeded-set-ups.md): models with faults against plain runs, and [the bugs that were planted](planted-in-set-ups.patch).
 - [undo-logs](undo-logs.md): who applies one, and how parallel HDF5 has one. [Refusing its chunks](refusing-parallel-chunks.patch) was not enough.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.

@@ -29,3 +29,29 @@ In the first 224 seeds of the finished design, all mended since:
 
 [The patch](planted-in-set-ups.patch) has nine, chosen by a variable. With up to four files a seed, as first drawn, CI's seeds missed three: NetCDF's descriptor moved, a direct unit's length forgotten, and a first set-up's place ignored.
 A seed costs its jobs and not its files, so each now has up to 14, and NetCDF's records fill more than a page.
+
+| Planted | Bad seeds of 39, with up to four files | With up to 14 |
+|---|---|---|
+| Nothing | 1 | 0 of 40 |
+| Streams go to their files' ends | 21 | |
+| Mappings keep the dropped file | 6 | |
+| NetCDF does not open its file again | 13 | |
+| The store takes no name away | 20 | |
+| The signpost stays | 34 | |
+| A commit flushes no stream | 6 | |
+| A direct unit keeps its length | 1 | 3 of the 4 seeds that were tried |
+| The first set-up's place is ignored | 1 | Seed 21, the only one of CI's that can show it |
+| NetCDF's descriptor gets its saved place | 1 | 0 of the 6 that were tried |
+
+The last is still unseen. It may do no harm in these models, since a commit leaves that descriptor just behind the header, as an open does. That was not traced.
+
+## What has run
+
+All on one busy machine, with three emulated nodes. The 2,000 fresh seeds that were wanted have not run.
+
+| Seeds | Result |
+|---|---|
+| 1000 to 1199 | 184 right. The other 16 differed only in a note that the model's function appends, which had just been allowed |
+| A lost keeper, and then the loss of every process, at each of the first 130 calls on the store | All 260 right |
+| 16, with up to four files, on a disk that counts whole seconds | All right |
+| The same 16 on the imitation of NFS, before its last mends | 9 right. Two hung, two left a store behind, one met the exclusive `fopen` above, one could not open an MPI file, and one needed a symbolic link, which the imitation lacks |

@@ -10,6 +10,6 @@ Cases: `recovery_moves_netcdfs_descriptor`.
 
 **Fix.** Descriptors of files with a known format have no saved place.
 
-**Test.** The kinds `classic`, `probe` and `grows` of [the seeded models](../../tests/set_ups/model.cpp).
+**Test.** `a_recovery_leaves_netcdfs_descriptor_where_it_is` in [histories.rs](../../tests/suite/recovery/histories.rs).
 
 **Cost.** None.

@@ -4,6 +4,7 @@
  *   plain    a compressed NetCDF-4 file, which it goes on with if that is there
  *   members  two such files with one name, each opened in its own folder
  *   grows    a classic file whose header grows at step 25. The writer dies once as NetCDF moves the records
+ *   early    a classic file that the set-up makes, and leaves open
  *   defines  a classic file that the set-up leaves in define mode
  *
  * After the step in CRASH it dies once, and after that in ABORT it aborts. After that in RUN it runs the shell script `command`.
@@ -41,7 +42,7 @@ ssize_t write(int descriptor, const void *bytes, size_t count) {
 }
 
 static int is_classic(void) {
-    return strstr("grows defines", habit) != NULL;
+    return strstr("grows early defines", habit) != NULL;
 }
 
 static void create(int *file) {
@@ -84,7 +85,7 @@ static int model(void *unused) {
     (void)unused;
     int step = setting("FIRST", 0), last = setting("LAST", 40), own = rank == 0 ? members : 0;
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
-    for (int member = 0; member < own; member++)
+    for (int member = 0; member < own && strcmp(habit, "early"); member++)
         open_history(member, step);
     while (step < last) {
         for (int cell = 0; cell < CELLS; cell++)
@@ -117,6 +118,8 @@ int main(int argc, char **argv) {
         nc_close(file);
     if (rank == 0 && !strcmp(habit, "defines"))
         create(&file);
+    if (rank == 0 && !strcmp(habit, "early"))
+        open_history(0, 0);
     MPIX_Run_resilient(model, NULL);
     return MPI_Finalize();
 }

@@ -109,6 +109,11 @@ fn a_classic_file_outlives_a_kill_as_its_records_are_moved() {
 }
 
 #[test]
+fn a_recovery_leaves_netcdfs_descriptor_where_it_is() {
+    assert_recovers(&Site::new(), "CRASH=27", "early");
+}
+
+#[test]
 fn a_classic_file_in_define_mode_is_refused() {
     assert_failed(&run(&Site::new(), "", "defines"), "history.nc: it is in define mode");
 }
