@@ -1,4 +1,4 @@
-"""usage: given.py HABIT    A model of 40 steps, with a commit after every tenth. Most habits are about what precedes the import."""
+"""usage: given.py HABIT    A model of 40 steps, with a commit after every tenth. Some habits precede the import."""
 
 import os
 import sys

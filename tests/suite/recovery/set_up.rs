@@ -200,8 +200,10 @@ fn run_python(site: &Site, settings: &str, arguments: &str) -> Run {
 }
 
 #[test]
-fn a_series_outlives_what_a_script_does_before_its_imports() {
-    let site = Site::new();
+fn a_series_outlives_a_scripts_set_up_unless_that_is_refused_for_preceding_its_keeper() {
+    let (site, late) = (Site::new(), Site::new());
+    assert_failed(&run_python(&late, "LATE=1", ""), "series before its keeper takes over");
+    assert_eq!(fs::read_to_string(late.path("series")).unwrap(), "head\n");
     assert_whole(&site, "series", "keeps", &run_python(&site, "", ""));
 }
 
@@ -210,7 +212,7 @@ fn a_job_does_not_resume_with_a_series_that_was_cut_before_its_keeper_began() {
     let site = Site::new();
     assert_failed(&run_python(&site, "", "aborts"), "MPI_Abort");
     assert_failed(
-        &run_python(&site, "SHOAL_RESUME=on", "aborts"),
+        &run_python(&site, "SHOAL_RESUME=on LATE=1", "aborts"),
         "but a wrapper or a command has since cut it to 5",
     );
 }
