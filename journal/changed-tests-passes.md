@@ -15,3 +15,4 @@ The model that made the changes wrote this list. No limit, timing, workload or s
 | `a_job_does_not_resume_with_a_series_that_was_cut_before_its_keeper_began` | Only the job that resumes cuts the series before its import | The first job would be refused for that |
 | The two unit tests of `Digest::difference` | Removed | So is that function |
 | The unit test of `pair_off` | It expects the pairs that can be made, where it expected none | Its caller now counts them |
+| `the_library_exports_what_the_header_declares_and_nothing_else_but_what_hears_of_an_exit` | It allows `mpi_shoal_note_layout` | Python tells the library an array's order by that |
