@@ -58,6 +58,7 @@
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
 - [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
@@ -103,6 +104,7 @@
 - [gate-by-hand](gate-by-hand.md): calls pass the gate, and wardens hold what a rank has started.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
 - [output-after-a-commit](output-after-a-commit.md): where a stream stands after a recovery, and what no pass writes again.
+- [seeded-set-ups](seeded-set-ups.md): models with faults against plain runs, and [the bugs that were planted](planted-in-set-ups.patch).
 - [undo-logs](undo-logs.md): who applies one, and how parallel HDF5 has one. [Refusing its chunks](refusing-parallel-chunks.patch) was not enough.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.

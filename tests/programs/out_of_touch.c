@@ -15,6 +15,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
+#include <threads.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -54,6 +55,11 @@ static void *sleep_through(void *unused) {
     return unused;
 }
 
+static void *thrd_sleep_through(void *unused) {
+    REQUIRE(thrd_sleep(&(struct timespec){WAIT_S, 0}, NULL) == 0);
+    return unused;
+}
+
 static void *nanosleep_through(void *unused) {
     struct timespec time = {WAIT_S, 0};
     REQUIRE(nanosleep(&time, &time) == 0);
@@ -61,7 +67,7 @@ static void *nanosleep_through(void *unused) {
 }
 
 static void wait_through_a_suspension(void) {
-    pthread_t threads[2];
+    pthread_t threads[3];
     int status;
     pid_t helper = fork();
     if (helper == 0) {
@@ -70,9 +76,10 @@ static void wait_through_a_suspension(void) {
         _exit(0);
     }
     pthread_create(threads, NULL, sleep_through, NULL), pthread_create(threads + 1, NULL, nanosleep_through, NULL);
+    pthread_create(threads + 2, NULL, thrd_sleep_through, NULL);
     double start = MPI_Wtime();
     REQUIRE(poll(NULL, 0, WAIT_S * 1000) == 0 && MPI_Wtime() - start >= WAIT_S);
-    pthread_join(threads[0], NULL), pthread_join(threads[1], NULL);
+    pthread_join(threads[0], NULL), pthread_join(threads[1], NULL), pthread_join(threads[2], NULL);
     REQUIRE(waitpid(helper, &status, 0) == helper && status == 0);
     /* Its own signals are not left blocked. */
     sigset_t blocked;

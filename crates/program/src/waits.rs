@@ -36,8 +36,10 @@ macro_rules! waits {
 static WAITS: &[&Import] = waits! {
     c"__poll_chk" => Millis(2),
     c"__ppoll_chk" => Span(2),
+    c"aio_suspend" => Span(2),
     c"clock_nanosleep" => Span(2),
     c"epoll_pwait" => Millis(3),
+    c"epoll_pwait2" => Span(3),
     c"epoll_wait" => Millis(3),
     c"msgrcv" => Fixed,
     c"msgsnd" => Fixed,
@@ -55,6 +57,7 @@ static WAITS: &[&Import] = waits! {
     c"sigtimedwait" => Span(2),
     c"sigwaitinfo" => Fixed,
     c"sleep" => Seconds(0),
+    c"thrd_sleep" => Span(0),
     c"usleep" => Micros(0),
 };
 
@@ -85,7 +88,7 @@ unsafe fn wait(name: &CStr, timeout: Timeout, given: &mut Arguments) -> Option<i
             *errno = before;
             let [a, b, c, d, e, f] = words;
             let (result, is_cut_short) = gate::cuts_short(|| seen(|| real(a, b, c, d, e, f)));
-            if !is_cut_short || *errno != libc::EINTR && result as i32 != libc::EINTR {
+            if !is_cut_short || *errno != libc::EINTR && ![libc::EINTR, -1].contains(&(result as i32)) {
                 return Some(result);
             }
             let spent = mem::replace(&mut start, Instant::now()).elapsed();
