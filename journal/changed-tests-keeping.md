@@ -6,6 +6,6 @@
 | `the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished` | Runs without `SHOAL_RESUME` as before, and with it must be refused | The same |
 | `a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job`, now `..._and_fails_the_job_only_at_its_end` | All ranks must still pass, but the status must not be 0 | [Its last checkpoint is lost](bugs/unsaved-last-checkpoint-has-status-0.md) |
 | `a_recovery_by_hand_has_the_gate_if_it_asks`, now `..._too` | No longer sets `SHOAL_GATE` | It is the default |
-| All of left_out.rs in which a victim is left out | Set `SHOAL_GATE=off`, which was their default | The victim waits for a signal handler, so under the gate it is ended before it acts. Each also runs one job with the default |
+| All of left_out.rs in which a victim is left out | Set `SHOAL_GATE=off`, which was their default | Under the gate a victim is ended at its first write or signal, and so before most acts. Each also runs one job with the default |
 | `process_numbered` in moves.rs | Passes over `shoal-warden` | That has its keeper's variables |
 | `a_job_that_saves_nothing_still_removes_what_its_origin_has_outdated`, which is new | Its second run is unfinished, where it was first finished | So staged it passed without the fix: the old code went back to the stale run, and saved. `a_run_that_was_held_never_wins_over_its_finished_successor` has that case |

@@ -13,7 +13,7 @@
 | Hold threads only outside MPI's calls, until one has given an error. A poll waits inside its call while the lease fails | Built. Of 50 earlier cases with a recovery by hand and a cut or pause, two no longer ran: their woken rank computed or slept, and so never reached the call that was to fail |
 | **That, and a thread that has called MPI runs on until its next system call** | Chosen. It is the kernel's syscall user dispatch, which can be turned off again. Without that it is the row above |
 
-A handler of the program's would run on a thread that passes, so that has its signals blocked until it is warned or the lease is back. Only the thread that got the error is set free: a recipe repeats its agree for minutes, while a timer's thread would write.
+A handler of the program's would run on a thread that passes, so that has its signals blocked until it is warned or the lease is back. SIGCONT alone reaches a thread that computes, since two tests showed programs that wait for it. Only the thread that got the error is set free: a recipe repeats its agree for minutes, while a timer's thread would write.
 
 glibc's thread for `timer_create` waits for signal 32, so each thread's own timer now sends 33. The spare timers keep 32, since the library's threads must be able to block those, and blocking 33 hangs `setuid`.
 

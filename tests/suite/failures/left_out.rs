@@ -7,7 +7,7 @@ use shoal_tests::{Job, Program, Run};
 
 const ACTS: [&str; 7] =
     ["abort", "error_then_abort", "fatal_mistake", "fatal_collective", "exit", "allreduce", "own_barrier"];
-/// The gate ends a victim that was left out before it can act. So only this act has it, and the others run with it off.
+/// The gate may end a victim that was left out before it can act. So only this act has it, and the others run with it off.
 const GATED: &str = "gated";
 /// What the victims abort or exit with.
 const CODE: i32 = 42;

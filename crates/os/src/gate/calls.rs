@@ -62,6 +62,7 @@ pub(super) fn admit(context: &mut libc::ucontext_t) {
         leash::mute(context);
         note_interruption(context);
         if state & IS_WAITING == 0 {
+            leash::let_hear_of_waking(context);
             leash::tighten();
         }
     } else {

@@ -64,7 +64,15 @@ pub(super) fn mute(context: &mut libc::ucontext_t) {
     IS_ANY_MUTED.store(true, SeqCst);
 }
 
-/// Undoes that, and takes the leash off.
+/// For a thread whose leash is about to be tightened. It may be waiting to hear that it was continued, and that handler is on the leash
+/// too, unless it blocks SIGSYS.
+pub(super) fn let_hear_of_waking(context: &mut libc::ucontext_t) {
+    if action_of(libc::SIGCONT).mask & bit(libc::SIGSYS) == 0 {
+        *mask_of(context) &= !(MUTED.get() & bit(libc::SIGCONT));
+    }
+}
+
+/// Undoes [`mute`], and takes the leash off.
 pub(super) fn release(context: &mut libc::ucontext_t) {
     // Otherwise it has blocked all signals for a moment, and will put the muted mask back.
     if *mask_of(context) & bit(libc::SIGSYS) == 0 {
