@@ -136,7 +136,7 @@ pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_secs(3);
 pub const FAILING_LEASE: Duration = Duration::from_millis(1500);
 
 /// A rank that was left out and has a thread at its gate ends so much later. Its other threads may be reporting their errors.
-pub const EVICTION_GRACE: Duration = Duration::from_secs(1);
+pub const EVICTION_GRACE: Duration = Duration::from_secs(3);
 
 /// One whose threads still compute gets so long to reach a call. It might be waiting for a signal that it will never get.
 pub const LEASH_TIME: Duration = Duration::from_secs(10);

@@ -22,6 +22,8 @@ thread_local! {
     /// The kernel reads it at each system call, and traps that unless it is 0.
     static IS_TAUT: Cell<u8> = const { Cell::new(0) };
     static IS_ON: Cell<bool> = const { Cell::new(false) };
+    /// Whether the program had blocked SIGSYS.
+    static BLOCKS_TRAPS: Cell<bool> = const { Cell::new(false) };
     /// The signals that have been blocked here.
     static MUTED: Cell<u64> = const { Cell::new(0) };
 }
@@ -51,7 +53,7 @@ pub(super) fn tighten() {
 }
 
 pub(super) fn is_muted() -> bool {
-    MUTED.get() != 0
+    MUTED.get() != 0 || IS_ON.get()
 }
 
 /// Keeps the program's signals from the thread, but for those of a crash.
@@ -78,6 +80,9 @@ pub(super) fn release(context: &mut libc::ucontext_t) {
     if *mask_of(context) & bit(libc::SIGSYS) == 0 {
         *mask_of(context) &= !MUTED.take();
     }
+    if BLOCKS_TRAPS.take() {
+        *mask_of(context) |= bit(libc::SIGSYS);
+    }
     THREADS.fetch_sub(IS_ON.take().into(), SeqCst);
     // SAFETY: turning it off takes no pointer.
     unsafe { libc::prctl(PR_SET_SYSCALL_USER_DISPATCH, 0usize, 0usize, 0usize, 0usize) };
@@ -85,7 +90,7 @@ pub(super) fn release(context: &mut libc::ucontext_t) {
 
 /// Puts the thread on a slack leash, if that would keep it from all files.
 pub(super) fn put_on(context: &mut libc::ucontext_t) -> bool {
-    if !cfg!(target_arch = "x86_64") || *mask_of(context) & bit(libc::SIGSYS) != 0 {
+    if !cfg!(target_arch = "x86_64") {
         return false;
     }
     if !IS_ON.get() && !may_have_mapped_output() {
@@ -100,6 +105,11 @@ pub(super) fn put_on(context: &mut libc::ucontext_t) -> bool {
             } == 0,
         );
         THREADS.fetch_add(IS_ON.get().into(), SeqCst);
+    }
+    if IS_ON.get() && *mask_of(context) & bit(libc::SIGSYS) != 0 {
+        // A trap would kill a thread that blocks it.
+        *mask_of(context) &= !bit(libc::SIGSYS);
+        BLOCKS_TRAPS.set(true);
     }
     IS_ON.get()
 }
