@@ -38,7 +38,7 @@ Simulated. Three all-to-alls of 8,000 bytes between all pairs, one rank a node, 
 
 The first two rows of "Now" are from before the wait in the next paragraph. On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all cost 7.3, 9.0 and 7.3 s, with no error. That plan connects a node to about 43 others, so it is no full load. All pairs of 512 nodes have not been run. The rows for 128 and 512 nodes are from before the four round trips and the earlier search of "Wrong guesses".
 
-Emulated, on real processes: one of 16 hosts of 4 nodes is cut off for 5 s. That drew over 15,000 connects and ended the job. With the gate alone it drew 2,466. It drew 1,701 once checks no longer swept silent nodes, and the channels to a woken node kept to the budget of early standbys for a second. Those two were not measured apart. In the simulator they save up to a quarter of the connects, and can cost 0.7 s.
+Emulated, on real processes: one of 16 hosts of 4 nodes is cut off for 5 s. That drew over 15,000 connects and ended the job. With the gate alone it drew 2,466. It drew 1,701 once checks no longer swept silent nodes, and the channels to a woken node kept to the budget of early standbys for a second. Those two were not measured apart. In the simulator they save up to a quarter of the connects, and can cost 0.7 s. Two runs of the final code drew 1,296 and 1,242, with 3 detours and 1.
 
 ## Wrong guesses
 
@@ -72,4 +72,4 @@ These follow from the rules, and have not all been run.
 2. **A whole node that pauses as a link heals** has nobody to take its listing back (`nor_to_one_of_its_whole_node`, expected to fail). The far end sees the link work, and could say so.
 3. **One budget for repairs.** Standbys and trials still bypass `ConnectLimit`. It matters where nobody is silent: when all 128 nodes stall, 10,000 connects follow, and that job makes 25,000 with no stall at all, for 8,128 pairs. A repair that waits for the budget must not count its wait, as `wait_at_node` does for first connects.
 4. **The other half of calm,** that neither port is busy. It needs a small probe in the data's class. Only then can the excuses, the scores in traffic.rs and the yielding go. None has, so the channels have more lines and constants than before. `Explained` is where that time belongs: `take_from` would get a second cause.
-5. **Seeded stalls.** The soak's schedules draw no stalled machine yet.
+5. **Seeded stalls.** The soak's schedules draw no stalled machine yet. The two large tests in stalled_machines.rs were written from single runs, and have not been run as they stand. Their bound on connects may be too tight.
