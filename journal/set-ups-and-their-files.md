@@ -28,6 +28,17 @@
 
 A wrong guess: that a shorter or missing output could be refused as a recovery begins. The steps may have rotated or rewritten it after the commit. So within a job only a *hole* counts, at the next commit.
 
+## What a tester found in the finished design
+
+| Find | Mend |
+|---|---|
+| A set-up's `rm` deleted what the steps' commands had written, and its `mv` overwrote the last run's archive | If a set-up has waited for a child, a recovery also links what has come below the starting folder during the job. That may be another job's, so it comes back only to a name that is free or that an older file was moved onto |
+| A series that was renamed after the commit was replaced by one with a hole | The hole is looked for before a renaming too |
+| The first set-up's lock and its process number came back | What a set-up makes anew is the new one's, unless the steps have written it |
+| HDF5 looks at the name of a file that it has opened, and Fortran deletes one | The file gets its name back for those calls |
+| Copies of a descriptor got a place each | They are reconnected as copies |
+| A file that the steps begin anew now and then was refused | It is watched only until they have written it |
+
 ## NFS
 
 The test machine's kernel has no NFS client, so [nfs_client.c](../tests/programs/nfs_client.c) imitates its rules over FUSE, with a mount for each rank: stale handles, renaming of open files, cached names, and a server's own clock. All results on NFS are **emulated**. Lustre and GPFS were not tried.
@@ -39,6 +50,8 @@ The code did not shrink, as had been hoped. The drafts, the commands' guard and 
 
 ## What is left
 
+- What only commands write is unguarded outside the starting folder and rank 0's output folders, and in a job that resumes.
+- A resumed set-up cannot write its output in place.
 - A checked `mkdir` fails in a repeated set-up. Only feigning would mend that.
 - A job's script runs before any keeper. Only a series that it shortens, or a hole, is noticed.
 - Locks that are local to a machine make a living job's store look dead to a job that starts in the same folder on another machine, during the first one's set-up.

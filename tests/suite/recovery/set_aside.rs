@@ -141,6 +141,15 @@ fn a_private_series_keeps_its_inode_and_its_mode() {
 }
 
 #[test]
+fn a_set_ups_commands_take_neither_what_commands_have_written_nor_the_last_runs_archive() {
+    let site = Site::new();
+    site.shell("mkdir plots; echo last > plots/first; echo 'rm -rf old; mv plots old; mkdir plots' > rotate");
+    site.shell("echo 'echo new > plots/first' > plot");
+    assert_whole(&site, &job(&site, "BEFORE=sh=rotate;open=w;head AFTER=sh=plot@1").run());
+    assert_eq!([read(&site, "old/first"), read(&site, "plots/first")], ["last\n", "new\n"]);
+}
+
+#[test]
 fn a_fault_before_the_jobs_first_protect_is_outlived() {
     let begins = "move=series,old;open=wx;head";
     for settings in [

@@ -19,7 +19,7 @@ use shoal_program::files::manifest::{path_from, path_of};
 use shoal_program::files::setup::{format_at, refuse};
 use shoal_program::files::stamp::{Stamp, await_tick, now_ns};
 use shoal_program::files::start::Start;
-use shoal_program::files::store::{Newer, Part, Root, Store};
+use shoal_program::files::store::{Newer, Part, Root, Store, is_of_a_store};
 use shoal_program::files::{Manifest, mend, sync_path};
 
 use super::course::Course;
@@ -55,6 +55,8 @@ pub struct Aside {
 #[derive(Default)]
 struct Wish {
     is_linked: bool,
+    /// No list has it, but a command of the set-up might take it.
+    is_salvaged: bool,
     /// A disk that is full, or has no links, must not keep a job from resuming.
     is_dispensable: bool,
     /// For if any list has it linked.
@@ -113,7 +115,17 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
             .values()
             .filter(|_| start.is_repeated && !start.is_blind)
         {
-            wish_for_set_up(&mut wishes, deeds, start, true);
+            wish_for_set_up(&mut wishes, deeds, true);
+        }
+        let held = Record::<HeldDeeds>::read(super::HELD_DEEDS)?;
+        let runs_commands =
+            start.is_repeated && (!start.has_stepped || held.values().any(|it| it.has_run_commands));
+        if crate::first_rank(comm, runs_commands)?.is_some() && comm.rank() == 0 {
+            let mut found = Vec::new();
+            let tops = folders_of(wishes.keys()).into_iter().filter(|it| !it.starts_with(&start.store.home));
+            tops.chain([start.store.home.clone().into()])
+                .for_each(|top| find_at_risk(&top, start, false, &mut found));
+            found.into_iter().for_each(|path| wishes.entry(path).or_default().is_salvaged = true);
         }
         aside.carry_out(comm, &wishes, start)?;
         await_tick(std::iter::empty::<&Path>());
@@ -169,6 +181,35 @@ fn reclaim(manifest: &Manifest, store: &Store) -> Result {
     }
 }
 
+/// The files that have come to be below `folder` during this job. Commands may have written them, or moved them there once.
+/// A run that starts afresh needs only the older ones.
+fn find_at_risk(folder: &Path, start: &Start, has_moved: bool, found: &mut Vec<PathBuf>) {
+    let is_new = |seconds: i64| seconds >= start.job_began_ns / 1_000_000_000;
+    let Ok(own) = folder.metadata() else { return };
+    let has_moved = has_moved
+        || is_new(own.ctime()) && (own.ctime(), own.ctime_nsec()) != (own.mtime(), own.mtime_nsec());
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+        let is_checkpoints =
+            name.rsplit_once('-').is_some_and(|it| it.1.len() == 16 && u64::from_str_radix(it.1, 16).is_ok());
+        let is_folder = entry.file_type().is_ok_and(|it| it.is_dir());
+        if is_of_a_store(name.as_ref())
+            || is_folder && is_checkpoints
+            || !is_folder && !has_moved && !is_new(own.ctime())
+        {
+            continue;
+        }
+        match entry.metadata() {
+            Ok(it) if it.is_dir() && it.dev() == own.dev() => find_at_risk(&path, start, has_moved, found),
+            Ok(it) if it.is_file() && (has_moved || is_new(it.ctime())) => {
+                let is_older = it.mtime() * 1_000_000_000 + it.mtime_nsec() < start.job_began_ns;
+                found.extend((start.has_checkpoint || is_older).then_some(path));
+            }
+            _ => {}
+        }
+    }
+}
+
 fn make_mark(directory: &Path, job: u64) -> io::Result<PathBuf> {
     let mark = directory.join(format!("set-up-{job:016x}/running"));
     let new_levels = directory.ancestors().take_while(|it| !it.exists()).count();
@@ -202,17 +243,17 @@ fn wish_for_checkpoint(wishes: &mut Wishes, manifest: &Manifest, start: &Start) 
     for (name, _) in manifest.outputs.iter().chain(grown).filter(|_| start.has_checkpoint) {
         wishes.entry(path_of(name)).or_default().is_linked = true;
     }
-    wish_for_set_up(wishes, &manifest.deeds, start, start.has_stepped);
+    wish_for_set_up(wishes, &manifest.deeds, start.has_stepped);
 }
 
 /// What the set-up of this very job has begun comes back too. A job that resumes makes its own, as under any MPI.
-fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bool) {
+fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, is_own: bool) {
     let found = deeds.found.iter().map(|name| (name, None));
     for (name, origin) in deeds.begun.iter().map(|(name, &it)| (name, Some(it))).chain(found) {
         let (wish, is_missed) = (wishes.entry(path_of(name)).or_default(), deeds.missed.contains(name));
         let is_own = is_own && origin != Some(Origin::Noted);
-        let is_afresh =
-            origin.is_some_and(|it| it != Origin::Extended) && !(start.has_checkpoint && start.has_stepped);
+        // What it has made anew, such as a lock or a file with its process number, is the new set-up's unless the steps have written it.
+        let is_afresh = origin.is_some_and(|it| it != Origin::Extended);
         wish.is_linked |= is_own && origin.is_some() && !is_afresh;
         // The set-up takes this name away itself, and may insist on that.
         if is_own && deeds.cleared.contains(name) {
@@ -234,7 +275,9 @@ fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bo
 /// Gives the files their second names, and returns the root of each that may have to be moved.
 fn link<'a>(wishes: &'a Wishes, store: &Store) -> io::Result<BTreeMap<&'a PathBuf, Root>> {
     let (mut own, mut held) = (BTreeMap::new(), BTreeSet::new());
-    for (path, wish) in wishes.iter().filter(|it| it.1.is_linked || it.1.afresh == Some(Origin::Made)) {
+    for (path, wish) in
+        wishes.iter().filter(|it| it.1.is_linked || it.1.is_salvaged || it.1.afresh == Some(Origin::Made))
+    {
         if !path.symlink_metadata().is_ok_and(|it| it.is_file()) {
             continue;
         }
@@ -243,13 +286,18 @@ fn link<'a>(wishes: &'a Wishes, store: &Store) -> io::Result<BTreeMap<&'a PathBu
         }
         let root = match store.admit(path, wish.is_linked) {
             Ok(Some(root)) => root,
-            Err(cause) if !wish.is_dispensable => return Err(cannot_keep(path, cause)),
+            Err(cause) if !wish.is_dispensable && (wish.is_linked || !wish.is_salvaged) => {
+                return Err(cannot_keep(path, cause));
+            }
             _ => continue,
         };
         if held.insert(root.clone())
             && let Some(file) = root.hold()
         {
             shelf::put(&format!("{HOLD}{}", held.len()), &file)?;
+        }
+        if wish.is_salvaged && !wish.is_linked && wish.afresh.is_none() {
+            root.salvage(path);
         }
         own.insert(path, root);
     }

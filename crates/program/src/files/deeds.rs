@@ -42,12 +42,23 @@ pub struct Deeds {
     pub cleared: BTreeSet<OsString>,
     /// The older files that it has changed in place.
     pub(super) edited: BTreeSet<OsString>,
+    /// It has waited for another process, whose deeds are unknown.
+    pub has_run_commands: bool,
     /// Where it has left its open outputs.
     pub(super) places: Vec<Place>,
 }
 
 pub(super) const EDITED: &str =
     "the set-up changes it in place; make it anew there, or change it after the protects";
+
+/// Whether this process has waited for a child.
+pub(super) fn has_run_commands() -> bool {
+    // SAFETY: zeroes are valid, and the kernel fills them in.
+    unsafe {
+        let mut usage = std::mem::zeroed::<libc::rusage>();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage) == 0 && usage.ru_minflt > 0
+    }
+}
 
 /// The time until which no keeper could have guarded the files.
 static UNGUARDED_UNTIL_NS: OnceLock<i64> = OnceLock::new();
@@ -135,6 +146,7 @@ impl Deeds {
         self.found.extend(later.found);
         self.missed.extend(later.missed);
         self.cleared.extend(later.cleared);
+        self.has_run_commands |= later.has_run_commands;
         self.edited = later.edited;
         self.places = later.places;
     }

@@ -128,6 +128,9 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     let is_anew = change == Change::Empty
         || change == Change::Append && (flags & O_ACCMODE == O_WRONLY || part != Part::Linked)
         || change == Change::Create && matches!(part, Part::Begun | Part::Extended);
+    // HDF5 also looks at the name of a file that it has opened.
+    let is_real =
+        is_real || !is_anew && format_at(&kept) == Some("HDF5") && fs::hard_link(&kept, path).is_ok();
     if !is_anew {
         return (change != Change::Read || !is_real).then(|| if is_real { path.into() } else { kept });
     }
@@ -163,6 +166,10 @@ pub fn before_removing(path: &Path) {
             "the set-up clears the folder in which the run's files wait; put them in a folder below it",
         ));
     }
+    // The set-up may have opened the file, and may insist on taking its name.
+    if let Some((_, kept)) = start.store.find(path).filter(|it| it.0 > Part::Missed) {
+        let _ = fs::hard_link(kept, path);
+    }
     if start.is_blind || start.has_checkpoint && start.has_stepped {
         keep_if_old(path);
     }
@@ -178,7 +185,9 @@ pub fn before_renaming(from: &Path, to: &Path) {
     if is_kept {
         ALIASES.lock().expect("nothing panics under it").insert(to.into(), from.into());
     }
-    if is_kept || was_cut_short { keep_if_old(to) } else { before_removing(to) }
+    if is_kept || was_cut_short || start.is_blind || start.has_checkpoint && start.has_stepped {
+        keep_if_old(to);
+    }
 }
 
 fn keep_if_old(path: &Path) {

@@ -9,6 +9,7 @@ use std::{fs, io};
 use super::changes::{Change, sync_path};
 use super::manifest::{Manifest, path_of, read_end};
 use super::setup::{format_at, refuse};
+use super::stamp::Stamp;
 use super::store::{identity, with_suffix};
 use crate::open_files::cannot_write;
 
@@ -16,6 +17,8 @@ use crate::open_files::cannot_write;
 struct Series {
     path: PathBuf,
     identity: Option<(u64, u64)>,
+    /// As the steps began.
+    stamp: Stamp,
     committed_bytes: u64,
     is_copied: bool,
 }
@@ -45,7 +48,13 @@ pub fn watch(manifest: &Manifest) {
     let listed =
         manifest.series.iter().filter_map(|name| Some((path_of(name), *manifest.outputs.get(name)?)));
     for (path, committed_bytes) in listed {
-        let mut series = Series { identity: identity(&path), path, committed_bytes, is_copied: false };
+        let mut series = Series {
+            identity: identity(&path),
+            stamp: Stamp::of(&path),
+            path,
+            committed_bytes,
+            is_copied: false,
+        };
         // An earlier pass may have been cut short.
         series.is_copied = series.copy().exists();
         all().push(series);
@@ -58,7 +67,7 @@ pub fn before_writing(path: &CStr, change: Change) {
     let own = if all.is_empty() { None } else { identity(Path::new(OsStr::from_bytes(path.to_bytes()))) };
     if let Some(index) = all.iter().position(|it| own.is_some() && it.identity == own && !it.is_copied) {
         match change {
-            Change::Empty => {
+            Change::Empty if !Stamp::of(path).differs_from(all[index].stamp) => {
                 all[index].save().unwrap_or_else(|it| super::give_up(cannot_write(&all[index].copy(), it)))
             }
             _ => all[index].identity = None,

@@ -36,7 +36,7 @@ A job of Shoal's keeps its output here while its set-up runs again, so that the 
 If the job has ended, the next job that starts in the same folder puts the files back, whether or not it resumes.
 To do that by hand, move each file from PART/PATH in this store to /PATH, and then remove the store.";
 
-/// How a file is kept. In all but the last, it has lost its name.
+/// How a file is kept. In all but the last two, it has lost its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     /// The first set-up has made it. The run starts afresh, so the one that the next makes takes its place.
@@ -51,11 +51,17 @@ pub enum Part {
     Found,
     /// It has a second name here.
     Linked,
+    /// The same, but it is on no list, and may be another program's. It comes back only if the set-up has taken its name.
+    Salvaged,
 }
 
 impl Part {
-    /// In the order in which they count.
+    /// Those of the listed files, in the order in which they count.
     const ALL: [Self; 6] = [Self::Made, Self::Missed, Self::Begun, Self::Extended, Self::Found, Self::Linked];
+
+    fn every() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().chain([Self::Salvaged])
+    }
 
     /// Whether the file takes the place of one that the set-up has made.
     pub fn comes_back(self) -> bool {
@@ -113,7 +119,7 @@ fn is_named(path: &Path, start: &str) -> bool {
 }
 
 /// Whether it lies in a store, or is a signpost.
-pub(super) fn is_of_a_store(path: &Path) -> bool {
+pub fn is_of_a_store(path: &Path) -> bool {
     path.ancestors().any(|it| is_named(it, NAME) || is_named(it, &format!(".{NAME}")))
 }
 
@@ -357,7 +363,7 @@ impl Root {
         }
         for folder in folders {
             sync_path(folder)?;
-            for entry in Part::ALL.map(|part| self.entry(part, folder)) {
+            for entry in Part::every().map(|part| self.entry(part, folder)) {
                 let _ = entry.ancestors().take_while(|it| *it != self.0).try_for_each(fs::remove_dir);
             }
         }
@@ -385,14 +391,42 @@ impl Root {
                 passing(fs::rename(entry, path))?;
             }
         }
-        Ok(())
+        self.put_back_salvaged(path, is_in_force)
+    }
+
+    /// An older file that has been moved onto its name makes way. One that has been written since stays.
+    fn put_back_salvaged(&self, path: &Path, is_in_force: bool) -> io::Result<()> {
+        let entry = self.entry(Part::Salvaged, path);
+        let (Some(kept), began) =
+            (identity(&entry), self.0.join(IN_FORCE).metadata().and_then(|it| it.modified()))
+        else {
+            return Ok(());
+        };
+        let other = path.symlink_metadata().ok();
+        let is_moved = |it: &fs::Metadata| {
+            it.is_file() && it.modified().is_ok_and(|time| began.as_ref().is_ok_and(|&began| time < began))
+        };
+        if is_in_force && !is_same(&entry, path) && other.as_ref().is_none_or(is_moved) {
+            if other.is_some_and(|it| it.nlink() == 1) && !is_start_of(path, &entry) {
+                keep_beside(path, path, Some(kept))?;
+            }
+            fs::create_dir_all(path.with_file_name(""))?;
+            passing(fs::rename(&entry, path))?;
+        }
+        passing(fs::remove_file(entry))
+    }
+
+    /// Gives the file a second name as [`Part::Salvaged`], if it can have one.
+    pub fn salvage(&self, path: &Path) {
+        let entry = self.entry(Part::Salvaged, path);
+        let _ = self.make_folders(&entry).and_then(|()| fs::hard_link(path, entry));
     }
 
     /// Puts all back, and removes the root.
     pub fn empty(&self, store: &Store, newer: Newer) -> io::Result<()> {
         // A keeper that was left out may yet move a file here.
         loop {
-            let paths = Vec::from_iter(self.hidden().into_iter().chain(self.paths_in(Part::Linked)));
+            let paths = Vec::from_iter(Part::every().flat_map(|part| self.paths_in(part)));
             if paths.is_empty() && self.remove(store) {
                 return Ok(());
             }
@@ -402,11 +436,11 @@ impl Root {
 
     /// Returns false if it has files, and then stays.
     pub fn remove(&self, store: &Store) -> bool {
-        let has_files = || Part::ALL.into_iter().any(|part| !self.paths_in(part).is_empty());
+        let has_files = || Part::every().any(|part| !self.paths_in(part).is_empty());
         if has_files() {
             return false;
         }
-        Part::ALL.into_iter().for_each(|part| remove_folders(&self.0.join(part.name())));
+        Part::every().for_each(|part| remove_folders(&self.0.join(part.name())));
         let _ = [store.signpost(self), self.0.join(IN_FORCE), self.0.join(NOTE)].map(fs::remove_file);
         let _ = self.0.ancestors().take(2).try_for_each(fs::remove_dir);
         !has_files()
