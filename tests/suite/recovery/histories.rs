@@ -49,7 +49,9 @@ fn an_undo_log_is_private() {
 fn another_job_leaves_a_living_writers_file_alone() {
     let (shoal, model) = (built("prefix/bin/shoal", "make"), model());
     let job = format!("{} run -n 1 -- {} plain", shoal.display(), model.path().display());
-    assert_whole_beside(&format!("! env -i SHOAL_CHECKPOINT_DIR=saved {job} && [ -e {LOG} ]"));
+    assert_whole_beside(&format!("! env -i LOOKS=1 SHOAL_CHECKPOINT_DIR=saved {job} && [ -e {LOG} ]"));
+    // This one does get to its set-up, and is then refused the file by HDF5's lock.
+    assert_whole_beside(&format!("! env -i LOOKS=1 FIRST=5 {job} && [ -e {LOG} ]"));
 }
 
 #[test]
@@ -87,13 +89,28 @@ fn a_file_that_no_checkpoint_lists_is_mended_too() {
 }
 
 #[test]
-fn a_commit_flushes_all_files_of_one_name() {
+fn a_job_that_is_queued_again_before_any_checkpoint_mends_an_older_history() {
+    let site = Site::new();
+    assert!(run(&site, "LAST=12", "plain").status.success());
+    site.shell("rm -r saved");
+    assert_failed(&run(&site, "FIRST=12 ABORT=19", "plain"), "MPI_Abort");
+    let run = run(&site, "FIRST=12 SHOAL_RESUME=on", "plain");
+    assert!(run.status.success(), "{run}");
+}
+
+#[test]
+fn files_of_one_name_each_have_their_own_log() {
     assert_recovers(&Site::new(), "CRASH=27", "members");
 }
 
 #[test]
 fn a_classic_file_outlives_a_kill_as_its_records_are_moved() {
     assert_recovers(&Site::new(), "", "grows");
+}
+
+#[test]
+fn a_recovery_leaves_netcdfs_descriptor_where_it_is() {
+    assert_recovers(&Site::new(), "CRASH=27", "early");
 }
 
 #[test]
