@@ -134,10 +134,10 @@ fn watch(lease: &AtomicU64, find: &impl Fn() -> Vec<Pid>, mut rest: impl FnMut(D
 pub struct Mark(u64);
 
 impl Mark {
-    /// One that no other process has chosen.
+    /// One that has not been chosen before, not even by this process as it turned from a rank into a keeper.
     pub fn choose() -> Self {
         const PID_BITS: u32 = 22;
-        Self((gate::now().as_millis() as u64) << PID_BITS | u64::from(std::process::id()))
+        Self((gate::now().as_nanos() as u64) << PID_BITS | u64::from(std::process::id()))
     }
 
     /// The processes that this one starts from now on inherit it. That takes the usual hard limit, which is none.
