@@ -16,9 +16,9 @@
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use shoal::Rank;
 use shoal_os::Bytes;
 use shoal_os::descriptor::above_standard;
+use shoal_os::owner::is_own;
 use shoal_os::slot::Slot;
 
 use crate::error::{Error, ErrorKind, Result, fail};
@@ -436,24 +437,13 @@ impl Disk {
     /// A symbolic link must be the user's too.
     fn is_strangers(&self, run: u64) -> bool {
         let folder = self.run_folder(run);
-        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !self.is_own(it))
-    }
-
-    /// A mount may show the user's files as another's, as NFS does root's. A new file then tells as whose.
-    fn is_own(&self, file: &Metadata) -> bool {
-        let owner_of_new_files = || {
-            let probe = self.0.join(format!("new-{:016x}", draw_id()));
-            let made = create_new(&probe).and_then(|file| file.metadata());
-            let _ = fs::remove_file(probe);
-            made.ok().map(|it| it.uid())
-        };
-        file.uid() == rustix::process::geteuid().as_raw() || Some(file.uid()) == owner_of_new_files()
+        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !is_own(it, &self.0))
     }
 
     /// For a file whose contents reach the model.
     fn open_own(&self, path: &Path) -> io::Result<File> {
         let file = open(path)?;
-        if self.is_own(&file.metadata()?) {
+        if is_own(&file.metadata()?, &self.0) {
             Ok(file)
         } else {
             Err(io::Error::other("it belongs to another user"))

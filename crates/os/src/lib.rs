@@ -28,6 +28,7 @@ mod loan;
 mod mapped_file;
 mod mapping;
 pub mod memcheck;
+pub mod owner;
 pub mod pmix;
 pub mod private_socket;
 pub mod process;

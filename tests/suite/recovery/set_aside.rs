@@ -361,6 +361,23 @@ fn a_user_who_is_not_root_has_a_private_store() {
     assert_eq!([read(&site, "series"), read(&site, "mode")], [series(30), "700nobody\n".into()]);
 }
 
+#[test]
+fn a_series_is_set_aside_on_a_mount_that_shows_another_owner() {
+    if !geteuid().is_root() || fs::File::open("/dev/fuse").is_err() {
+        return eprintln!("skipped: it needs root and FUSE");
+    }
+    let site = Site::new();
+    let (shoal, model) = (built("prefix/bin/shoal", "make"), Program::test("set_up_script"));
+    let job = format!("{} run --layout 3x1 --spares 1 -- {}", shoal.display(), model.path().display());
+    let script = format!(
+        "mkdir server mount && bindfs --force-user=nobody server mount || exit
+        env -C mount VICTIM=0 FATE=lose '{BEGINS}' timeout 120 {job}; status=$?; umount -l mount; exit $status"
+    );
+    fs::write(site.path("script"), script).unwrap();
+    site.shell("unshare --mount sh script");
+    assert_eq!(read(&site, "server/series"), series(30));
+}
+
 /// Each rank is a client of its own. Rank 0 writes, and its partner moves the files too.
 #[test]
 fn a_series_outlives_the_rules_of_nfs_and_a_file_system_without_links() {

@@ -124,7 +124,8 @@ pub fn is_of_a_store(path: &Path) -> bool {
 }
 
 fn is_own_folder(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw())
+    let is_own = |facts| shoal_os::owner::is_own(&facts, path.parent().unwrap_or(path));
+    path.symlink_metadata().ok().filter(fs::Metadata::is_dir).is_some_and(is_own)
 }
 
 fn holders_above(folder: &Path) -> Vec<PathBuf> {
