@@ -43,7 +43,7 @@ A seed costs its jobs and not its files, so each now has up to 14, and NetCDF's 
 | The first set-up's place is ignored | 1 | Seed 21, the only one of CI's that can show it |
 | NetCDF's descriptor gets its saved place | 1 | 0 of the 6 that were tried |
 
-The last is still unseen. It may do no harm in these models, since a commit leaves that descriptor just behind the header, as an open does. That was not traced.
+The last is still unseen. It does harm only if the next record lies in one certain page, so a test of its own has the sizes for that.
 
 ## What has run
 

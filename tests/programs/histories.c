@@ -8,7 +8,7 @@
  *   defines  a classic file that the set-up leaves in define mode
  *
  * After the step in CRASH it dies once, and after that in ABORT it aborts. After that in RUN it runs the shell script `command`.
- * It makes those from FIRST to LAST. With LOOKS, its set-up opens any history for reading.
+ * It makes those from FIRST to LAST, with so many CELLS. With LOOKS, its set-up opens any history for reading.
  */
 #define _GNU_SOURCE
 #include <mpi.h>
@@ -23,10 +23,10 @@
 
 #define MUST(condition) (void)((condition) || (fprintf(stderr, "failed: %s\n", #condition), MPI_Abort(MPI_COMM_WORLD, 3)))
 
-enum { CELLS = 4000 };
+enum { MOST_CELLS = 4000 };
 
 static const char *habit;
-static int rank, files[2], members = 1, row[CELLS], writes_to_live;
+static int rank, files[2], members = 1, cells, row[MOST_CELLS], writes_to_live;
 
 static int setting(const char *name, int otherwise) {
     return getenv(name) ? atoi(getenv(name)) : otherwise;
@@ -48,10 +48,10 @@ static int is_classic(void) {
 static void create(int *file) {
     int axes[2], variable;
     MUST(!nc_create("history.nc", is_classic() ? 0 : NC_NETCDF4, file));
-    MUST(!nc_def_dim(*file, "time", NC_UNLIMITED, &axes[0]) && !nc_def_dim(*file, "cell", CELLS, &axes[1]));
+    MUST(!nc_def_dim(*file, "time", NC_UNLIMITED, &axes[0]) && !nc_def_dim(*file, "cell", cells, &axes[1]));
     MUST(!nc_def_var(*file, "level", NC_INT, 2, axes, &variable));
     if (!is_classic())
-        MUST(!nc_def_var_chunking(*file, variable, NC_CHUNKED, (size_t[]){8, CELLS / 4}) && !nc_def_var_deflate(*file, variable, 1, 1, 1));
+        MUST(!nc_def_var_chunking(*file, variable, NC_CHUNKED, (size_t[]){8, cells / 4}) && !nc_def_var_deflate(*file, variable, 1, 1, 1));
 }
 
 static void open_history(int member, int step) {
@@ -88,10 +88,10 @@ static int model(void *unused) {
     for (int member = 0; member < own && strcmp(habit, "early"); member++)
         open_history(member, step);
     while (step < last) {
-        for (int cell = 0; cell < CELLS; cell++)
+        for (int cell = 0; cell < cells; cell++)
             row[cell] = value(step, cell);
         for (int member = 0; member < own; member++)
-            MUST(!nc_put_vara_int(files[member], 0, (size_t[]){step, 0}, (size_t[]){1, CELLS}, row));
+            MUST(!nc_put_vara_int(files[member], 0, (size_t[]){step, 0}, (size_t[]){1, cells}, row));
         if (++step % 10 == 0)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (rank == 0)
@@ -99,8 +99,8 @@ static int model(void *unused) {
     }
     for (int member = 0; member < own; member++) {
         for (step = 0; step < last; step++) {
-            MUST(!nc_get_vara_int(files[member], 0, (size_t[]){step, 0}, (size_t[]){1, CELLS}, row));
-            for (int cell = 0; cell < CELLS; cell++)
+            MUST(!nc_get_vara_int(files[member], 0, (size_t[]){step, 0}, (size_t[]){1, cells}, row));
+            for (int cell = 0; cell < cells; cell++)
                 MUST(row[cell] == value(step, cell));
         }
         MUST(!nc_close(files[member]));
@@ -112,7 +112,7 @@ int main(int argc, char **argv) {
     int file;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    habit = argv[1], members += !strcmp(habit, "members");
+    cells = setting("CELLS", MOST_CELLS), habit = argv[1], members += !strcmp(habit, "members");
     nc_set_chunk_cache(20000, 7, 0.75);
     if (rank == 0 && setting("LOOKS", 0) && !nc_open("history.nc", NC_NOWRITE, &file))
         nc_close(file);

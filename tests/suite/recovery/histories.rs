@@ -110,7 +110,8 @@ fn a_classic_file_outlives_a_kill_as_its_records_are_moved() {
 
 #[test]
 fn a_recovery_leaves_netcdfs_descriptor_where_it_is() {
-    assert_recovers(&Site::new(), "CRASH=27", "early");
+    // The first record after the checkpoint must lie in the page at which NetCDF takes its descriptor to stand.
+    assert_recovers(&Site::new(), "CRASH=17 CELLS=204", "early");
 }
 
 #[test]
