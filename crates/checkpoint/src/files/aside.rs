@@ -19,7 +19,7 @@ use shoal_program::files::manifest::{path_from, path_of};
 use shoal_program::files::setup::{format_at, refuse};
 use shoal_program::files::stamp::{Stamp, await_tick, now_ns};
 use shoal_program::files::start::Start;
-use shoal_program::files::store::{Part, Root, Store};
+use shoal_program::files::store::{Newer, Part, Root, Store, is_of_a_store};
 use shoal_program::files::{Manifest, mend, sync_path};
 
 use super::course::Course;
@@ -46,6 +46,7 @@ pub struct Aside {
     mark: Option<OsString>,
     /// Some keeper may have files aside.
     is_guarded: bool,
+    has_checkpoint: bool,
     /// The models may add to the store.
     may_grow: bool,
 }
@@ -54,6 +55,8 @@ pub struct Aside {
 #[derive(Default)]
 struct Wish {
     is_linked: bool,
+    /// No list has it, but a command of the set-up might take it.
+    is_salvaged: bool,
     /// A disk that is full, or has no links, must not keep a job from resuming.
     is_dispensable: bool,
     /// For if any list has it linked.
@@ -70,11 +73,11 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     let mut own = course.clone();
     own.agree(comm)?;
     start.store.disk = own.programs_directory.clone().or(start.store.disk.take());
-    Aside::take()?.put_back(false).map_err(of_system)?;
+    Aside::take()?.put_back(Newer::Goes).map_err(of_system)?;
     comm.barrier()?;
     if comm.rank() == 0 {
         let roots = start.store.signposted().into_iter().chain(start.store.all_above([]));
-        sweep(&start.store, roots, false).map_err(of_system)?;
+        sweep(&start.store, roots, Newer::Goes).map_err(of_system)?;
     }
     let lists = own.find_lists(comm, start, resume)?;
     course.change(|it| it.clone_from(&own))?;
@@ -84,6 +87,7 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     let mut aside = Aside {
         store: Some(start.store.clone()),
         is_guarded: start.is_guarded(),
+        has_checkpoint: start.has_checkpoint,
         may_grow: start.is_repeated || start.is_blind,
         ..Aside::default()
     };
@@ -111,7 +115,17 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
             .values()
             .filter(|_| start.is_repeated && !start.is_blind)
         {
-            wish_for_set_up(&mut wishes, deeds, start, true);
+            wish_for_set_up(&mut wishes, deeds, true);
+        }
+        let held = Record::<HeldDeeds>::read(super::HELD_DEEDS)?;
+        let runs_commands =
+            start.is_repeated && (!start.has_stepped || held.values().any(|it| it.has_run_commands));
+        if crate::first_rank(comm, runs_commands)?.is_some() && comm.rank() == 0 {
+            let mut found = Vec::new();
+            let tops = folders_of(wishes.keys()).into_iter().filter(|it| !it.starts_with(&start.store.home));
+            tops.chain([start.store.home.clone().into()])
+                .for_each(|top| find_at_risk(&top, start, false, &mut found));
+            found.into_iter().for_each(|path| wishes.entry(path).or_default().is_salvaged = true);
         }
         aside.carry_out(comm, &wishes, start)?;
         await_tick(std::iter::empty::<&Path>());
@@ -125,16 +139,16 @@ fn folders_of(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> BTreeSet<Pat
 }
 
 /// Empties those of the `roots` that this job has used, or one before it.
-fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, is_ending: bool) -> io::Result<()> {
+fn sweep(store: &Store, roots: impl IntoIterator<Item = Root>, newer: Newer) -> io::Result<()> {
     for root in roots {
         if store.has_used(&root) {
-            root.empty(store, is_ending)?;
+            root.empty(store, newer)?;
         } else if store.succeeds(&root) {
             announce(format_args!(
                 "an earlier job has left its files in {}, so they are put back",
                 root.path().display()
             ));
-            root.empty(store, true)?;
+            root.empty(store, Newer::GivesWay)?;
         }
     }
     Ok(())
@@ -148,7 +162,7 @@ fn reclaim(manifest: &Manifest, store: &Store) -> Result {
     let folders = folders_of(&paths);
     loop {
         for store in [&earlier, store].into_iter().filter(|it| !it.home.is_empty() && !paths.is_empty()) {
-            sweep(store, store.all_above(&folders), false).map_err(of_system)?;
+            sweep(store, store.all_above(&folders), Newer::Goes).map_err(of_system)?;
         }
         let others = store.all_above(&folders).into_iter().filter(|it| !store.has_used(it));
         let mut taken = others.filter_map(|root| {
@@ -163,6 +177,35 @@ fn reclaim(manifest: &Manifest, store: &Store) -> Result {
             ),
             Some(_) => std::thread::sleep(DISK_TURN),
             None => return Ok(()),
+        }
+    }
+}
+
+/// The files that have come to be below `folder` during this job. Commands may have written them, or moved them there once.
+/// A run that starts afresh needs only the older ones.
+fn find_at_risk(folder: &Path, start: &Start, has_moved: bool, found: &mut Vec<PathBuf>) {
+    let is_new = |seconds: i64| seconds >= start.job_began_ns / 1_000_000_000;
+    let Ok(own) = folder.metadata() else { return };
+    let has_moved = has_moved
+        || is_new(own.ctime()) && (own.ctime(), own.ctime_nsec()) != (own.mtime(), own.mtime_nsec());
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+        let is_checkpoints =
+            name.rsplit_once('-').is_some_and(|it| it.1.len() == 16 && u64::from_str_radix(it.1, 16).is_ok());
+        let is_folder = entry.file_type().is_ok_and(|it| it.is_dir());
+        if is_of_a_store(name.as_ref())
+            || is_folder && is_checkpoints
+            || !is_folder && !has_moved && !is_new(own.ctime())
+        {
+            continue;
+        }
+        match entry.metadata() {
+            Ok(it) if it.is_dir() && it.dev() == own.dev() => find_at_risk(&path, start, has_moved, found),
+            Ok(it) if it.is_file() && (has_moved || is_new(it.ctime())) => {
+                let is_older = it.mtime() * 1_000_000_000 + it.mtime_nsec() < start.job_began_ns;
+                found.extend((start.has_checkpoint || is_older).then_some(path));
+            }
+            _ => {}
         }
     }
 }
@@ -200,17 +243,17 @@ fn wish_for_checkpoint(wishes: &mut Wishes, manifest: &Manifest, start: &Start) 
     for (name, _) in manifest.outputs.iter().chain(grown).filter(|_| start.has_checkpoint) {
         wishes.entry(path_of(name)).or_default().is_linked = true;
     }
-    wish_for_set_up(wishes, &manifest.deeds, start, start.has_stepped);
+    wish_for_set_up(wishes, &manifest.deeds, start.has_stepped);
 }
 
 /// What the set-up of this very job has begun comes back too. A job that resumes makes its own, as under any MPI.
-fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bool) {
+fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, is_own: bool) {
     let found = deeds.found.iter().map(|name| (name, None));
     for (name, origin) in deeds.begun.iter().map(|(name, &it)| (name, Some(it))).chain(found) {
         let (wish, is_missed) = (wishes.entry(path_of(name)).or_default(), deeds.missed.contains(name));
         let is_own = is_own && origin != Some(Origin::Noted);
-        let is_afresh =
-            origin.is_some_and(|it| it != Origin::Extended) && !(start.has_checkpoint && start.has_stepped);
+        // What it has made anew, such as a lock or a file with its process number, is the new set-up's unless the steps have written it.
+        let is_afresh = origin.is_some_and(|it| it != Origin::Extended);
         wish.is_linked |= is_own && origin.is_some() && !is_afresh;
         // The set-up takes this name away itself, and may insist on that.
         if is_own && deeds.cleared.contains(name) {
@@ -232,7 +275,9 @@ fn wish_for_set_up(wishes: &mut Wishes, deeds: &Deeds, start: &Start, is_own: bo
 /// Gives the files their second names, and returns the root of each that may have to be moved.
 fn link<'a>(wishes: &'a Wishes, store: &Store) -> io::Result<BTreeMap<&'a PathBuf, Root>> {
     let (mut own, mut held) = (BTreeMap::new(), BTreeSet::new());
-    for (path, wish) in wishes.iter().filter(|it| it.1.is_linked || it.1.afresh == Some(Origin::Made)) {
+    for (path, wish) in
+        wishes.iter().filter(|it| it.1.is_linked || it.1.is_salvaged || it.1.afresh == Some(Origin::Made))
+    {
         if !path.symlink_metadata().is_ok_and(|it| it.is_file()) {
             continue;
         }
@@ -241,13 +286,18 @@ fn link<'a>(wishes: &'a Wishes, store: &Store) -> io::Result<BTreeMap<&'a PathBu
         }
         let root = match store.admit(path, wish.is_linked) {
             Ok(Some(root)) => root,
-            Err(cause) if !wish.is_dispensable => return Err(cannot_keep(path, cause)),
+            Err(cause) if !wish.is_dispensable && (wish.is_linked || !wish.is_salvaged) => {
+                return Err(cannot_keep(path, cause));
+            }
             _ => continue,
         };
         if held.insert(root.clone())
             && let Some(file) = root.hold()
         {
             shelf::put(&format!("{HOLD}{}", held.len()), &file)?;
+        }
+        if wish.is_salvaged && !wish.is_linked && wish.afresh.is_none() {
+            root.salvage(path);
         }
         own.insert(path, root);
     }
@@ -297,7 +347,7 @@ impl Aside {
             link(wishes, store).map_err(of_system).and_then(|own| Ok(comm.barrier().map(|()| own)?));
         // No model starts in this pass. A keeper that was left out meanwhile has made its store again, and nobody else would look.
         let own = linked.inspect_err(|_| {
-            let _ = self.put_back(false);
+            let _ = self.put_back(Newer::Goes);
             self.refresh();
             self.tidy();
         })?;
@@ -375,15 +425,15 @@ impl Aside {
         Ok(())
     }
 
-    /// Gives its files their names again. If the job `is_ending`, what the set-up has written in their places stays beside them.
-    pub fn put_back(&self, is_ending: bool) -> io::Result<()> {
+    /// Gives its files their names again.
+    pub fn put_back(&self, newer: Newer) -> io::Result<()> {
         if let Some(mark) = self.mark.as_ref().map(Path::new) {
             let _ = fs::remove_file(mark).and_then(|()| fs::remove_dir(mark.with_file_name("")));
         }
         // NFS would keep the name of a note that is open.
         shelf::names()?.iter().filter(|it| it.starts_with(HOLD)).try_for_each(|it| shelf::remove(it))?;
         let paths = Vec::from_iter(self.files.keys().map(PathBuf::from));
-        self.roots().iter().try_for_each(|root| root.put_back(&paths, is_ending))
+        self.roots().iter().try_for_each(|root| root.put_back(&paths, newer))
     }
 
     fn roots(&self) -> BTreeSet<Root> {
@@ -411,15 +461,18 @@ pub fn has_files_aside() -> bool {
     Aside::read().is_ok_and(|it| it.is_guarded)
 }
 
-/// For a keeper whose job ends, perhaps in a set-up. If some `models_may_run`, each keeper puts back only its own files.
-pub fn put_back(models_may_run: bool) {
+/// For a keeper whose job ends, perhaps in a set-up. If it `has_finalized`, some models may still run, and so each
+/// keeper puts back only its own files.
+pub fn put_back(has_finalized: bool) {
     let attempt = || {
         let aside = Aside::take()?;
-        aside.put_back(true)?;
+        // A program that names the loop need not enter it. Its second run then counts, as if the user had started that.
+        let newer = if has_finalized && !aside.has_checkpoint { Newer::Stays } else { Newer::GivesWay };
+        aside.put_back(newer)?;
         aside.tidy();
-        match aside.store.as_ref().filter(|_| aside.may_grow || !models_may_run && aside.is_guarded) {
+        match aside.store.as_ref().filter(|_| aside.may_grow || !has_finalized && aside.is_guarded) {
             Some(store) => {
-                sweep(store, store.signposted().into_iter().chain(store.all_above(&aside.folders())), true)
+                sweep(store, store.signposted().into_iter().chain(store.all_above(&aside.folders())), newer)
             }
             None => Ok(()),
         }

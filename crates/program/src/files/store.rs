@@ -36,7 +36,7 @@ A job of Shoal's keeps its output here while its set-up runs again, so that the 
 If the job has ended, the next job that starts in the same folder puts the files back, whether or not it resumes.
 To do that by hand, move each file from PART/PATH in this store to /PATH, and then remove the store.";
 
-/// How a file is kept. In all but the last, it has lost its name.
+/// How a file is kept. In all but the last two, it has lost its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     /// The first set-up has made it. The run starts afresh, so the one that the next makes takes its place.
@@ -51,11 +51,17 @@ pub enum Part {
     Found,
     /// It has a second name here.
     Linked,
+    /// The same, but it is on no list, and may be another program's. It comes back only if the set-up has taken its name.
+    Salvaged,
 }
 
 impl Part {
-    /// In the order in which they count.
+    /// Those of the listed files, in the order in which they count.
     const ALL: [Self; 6] = [Self::Made, Self::Missed, Self::Begun, Self::Extended, Self::Found, Self::Linked];
+
+    fn every() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().chain([Self::Salvaged])
+    }
 
     /// Whether the file takes the place of one that the set-up has made.
     pub fn comes_back(self) -> bool {
@@ -65,6 +71,17 @@ impl Part {
     fn name(self) -> String {
         format!("{self:?}").to_lowercase()
     }
+}
+
+/// What becomes of a file that has taken a kept one's name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Newer {
+    /// The kept one replaces it.
+    Goes,
+    /// It goes beside the kept one, unless it has nothing new.
+    GivesWay,
+    /// The kept one goes beside it.
+    Stays,
 }
 
 /// The store of one pass.
@@ -102,7 +119,7 @@ fn is_named(path: &Path, start: &str) -> bool {
 }
 
 /// Whether it lies in a store, or is a signpost.
-pub(super) fn is_of_a_store(path: &Path) -> bool {
+pub fn is_of_a_store(path: &Path) -> bool {
     path.ancestors().any(|it| is_named(it, NAME) || is_named(it, &format!(".{NAME}")))
 }
 
@@ -329,15 +346,14 @@ impl Root {
             .collect()
     }
 
-    /// Gives these files their names again. Several processes may do it at once. With `keeps_others`, a file that has taken such a
-    /// name stays beside it, unless it has nothing new.
-    pub fn put_back(&self, paths: &[PathBuf], keeps_others: bool) -> io::Result<()> {
+    /// Gives these files their names again. Several processes may do it at once.
+    pub fn put_back(&self, paths: &[PathBuf], newer: Newer) -> io::Result<()> {
         let folders = BTreeSet::from_iter(paths.iter().flat_map(|it| it.parent()));
         // A name that another node has removed must not pass for the file's own.
         folders.iter().copied().chain([&*self.0]).for_each(refresh);
         let is_in_force = self.0.join(IN_FORCE).exists();
         for path in paths {
-            self.put_back_one(path, is_in_force, keeps_others).map_err(|cause| {
+            self.put_back_one(path, is_in_force, newer).map_err(|cause| {
                 io::Error::other(format!(
                     "cannot put {} back from {}: {cause}",
                     path.display(),
@@ -347,14 +363,14 @@ impl Root {
         }
         for folder in folders {
             sync_path(folder)?;
-            for entry in Part::ALL.map(|part| self.entry(part, folder)) {
+            for entry in Part::every().map(|part| self.entry(part, folder)) {
                 let _ = entry.ancestors().take_while(|it| *it != self.0).try_for_each(fs::remove_dir);
             }
         }
         Ok(())
     }
 
-    fn put_back_one(&self, path: &Path, is_in_force: bool, keeps_others: bool) -> io::Result<()> {
+    fn put_back_one(&self, path: &Path, is_in_force: bool, newer: Newer) -> io::Result<()> {
         while let Some((part, entry)) = self.find(path) {
             if part == Part::Linked && !is_in_force || is_same(&entry, path) {
                 passing(fs::remove_file(entry))?;
@@ -362,37 +378,69 @@ impl Root {
                 // The link goes first, or another process would take it for one that comes back.
                 self.unlink(path)?;
                 passing(fs::remove_file(entry))?;
+            } else if newer == Newer::Stays && path.exists() {
+                keep_beside(&entry, path, None)?;
+                passing(fs::remove_file(entry))?;
             } else {
                 let kept = identity(&entry);
-                if keeps_others && path.is_file() && !is_start_of(path, &entry) && kept.is_some() {
-                    keep_beside(path, kept)?;
+                if newer == Newer::GivesWay && path.is_file() && !is_start_of(path, &entry) && kept.is_some()
+                {
+                    keep_beside(path, path, kept)?;
                 }
                 fs::create_dir_all(path.with_file_name(""))?;
                 passing(fs::rename(entry, path))?;
             }
         }
-        Ok(())
+        self.put_back_salvaged(path, is_in_force)
+    }
+
+    /// An older file that has been moved onto its name makes way. One that has been written since stays.
+    fn put_back_salvaged(&self, path: &Path, is_in_force: bool) -> io::Result<()> {
+        let entry = self.entry(Part::Salvaged, path);
+        let (Some(kept), began) =
+            (identity(&entry), self.0.join(IN_FORCE).metadata().and_then(|it| it.modified()))
+        else {
+            return Ok(());
+        };
+        let other = path.symlink_metadata().ok();
+        let is_moved = |it: &fs::Metadata| {
+            it.is_file() && it.modified().is_ok_and(|time| began.as_ref().is_ok_and(|&began| time < began))
+        };
+        if is_in_force && !is_same(&entry, path) && other.as_ref().is_none_or(is_moved) {
+            if other.is_some_and(|it| it.nlink() == 1) && !is_start_of(path, &entry) {
+                keep_beside(path, path, Some(kept))?;
+            }
+            fs::create_dir_all(path.with_file_name(""))?;
+            passing(fs::rename(&entry, path))?;
+        }
+        passing(fs::remove_file(entry))
+    }
+
+    /// Gives the file a second name as [`Part::Salvaged`], if it can have one.
+    pub fn salvage(&self, path: &Path) {
+        let entry = self.entry(Part::Salvaged, path);
+        let _ = self.make_folders(&entry).and_then(|()| fs::hard_link(path, entry));
     }
 
     /// Puts all back, and removes the root.
-    pub fn empty(&self, store: &Store, keeps_others: bool) -> io::Result<()> {
+    pub fn empty(&self, store: &Store, newer: Newer) -> io::Result<()> {
         // A keeper that was left out may yet move a file here.
         loop {
-            let paths = Vec::from_iter(self.hidden().into_iter().chain(self.paths_in(Part::Linked)));
+            let paths = Vec::from_iter(Part::every().flat_map(|part| self.paths_in(part)));
             if paths.is_empty() && self.remove(store) {
                 return Ok(());
             }
-            self.put_back(&paths, keeps_others)?;
+            self.put_back(&paths, newer)?;
         }
     }
 
     /// Returns false if it has files, and then stays.
     pub fn remove(&self, store: &Store) -> bool {
-        let has_files = || Part::ALL.into_iter().any(|part| !self.paths_in(part).is_empty());
+        let has_files = || Part::every().any(|part| !self.paths_in(part).is_empty());
         if has_files() {
             return false;
         }
-        Part::ALL.into_iter().for_each(|part| remove_folders(&self.0.join(part.name())));
+        Part::every().for_each(|part| remove_folders(&self.0.join(part.name())));
         let _ = [store.signpost(self), self.0.join(IN_FORCE), self.0.join(NOTE)].map(fs::remove_file);
         let _ = self.0.ancestors().take(2).try_for_each(fs::remove_dir);
         !has_files()
@@ -404,16 +452,16 @@ fn remove_folders(folder: &Path) {
     let _ = fs::remove_dir(folder);
 }
 
-/// Another process may have put the `kept` file back meanwhile.
-fn keep_beside(path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
+/// Gives `file` a name beside `path`. Another process may have put the `kept` one in its place meanwhile.
+fn keep_beside(file: &Path, path: &Path, kept: Option<(u64, u64)>) -> io::Result<()> {
     for number in 1.. {
         let beside =
             with_suffix(path, &if number == 1 { ".set-up".into() } else { format!(".set-up-{number}") });
-        match fs::hard_link(path, &beside) {
-            Err(cause) if cause.kind() == AlreadyExists && !is_same(path, &beside) => continue,
+        match fs::hard_link(file, &beside) {
+            Err(cause) if cause.kind() == AlreadyExists && !is_same(file, &beside) => continue,
             Err(cause) if matches!(cause.kind(), AlreadyExists | NotFound) => break,
             Err(_) if beside.exists() => continue,
-            Err(_) => passing(fs::rename(path, &beside))?,
+            Err(_) => passing(fs::rename(file, &beside))?,
             Ok(()) if identity(&beside) == kept => return fs::remove_file(beside),
             Ok(()) => {}
         }
