@@ -466,6 +466,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A delivered send failed, since its receiver's farewell overtook its receipt](receipt-is-overtaken.md)
 - [A receive refused a message that fitted its section, if that ended inside an element](receive_that_fits_its_section_is_truncated.md)
 - [Three receives that missed a message that had been sent](receives-that-missed-their-messages.md)
+- [A descriptor that got its file back lost its lock, and its copy's place](reconnected-descriptor-loses-its-lock-and-its-twin.md)
 - [A recovered Fortran model read the wrong forcing](recovered-model-reads-the-wrong-forcing.md)
 - [The new launcher failed a recovered job of the last release](recovered_job_of_the_last_release_gets_137.md)
 - [A program that recovered by a revocation and a `_from_group` call failed in `MPI_Finalize`](recovery-by-from-group-failed-finalize.md)
@@ -532,6 +533,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A backup that was put beside a later run was deleted](resume_deletes_a_restored_backup.md)
 - [A resumed job deleted the operator's copy of its checkpoint](resume_deletes_the_operators_copy.md)
 - [A job that was asked to resume started afresh over an earlier one's work](resumed-job-starts-afresh-over-earlier-work.md)
+- [A job that resumed could not open or change its history](resumed-set-up-cannot-use-its-history.md)
 - [After a recovery, a `_from_group` call matched one that had failed](retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](retry-matched-the-rejected-call.md)
 - [Under Slurm, a wrapper that started its lost rank again kept a finished job running](retrying_wrapper_hangs_a_finished_slurm_job.md)

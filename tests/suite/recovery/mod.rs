@@ -4,6 +4,7 @@
 pub mod long {
     mod buffers;
     mod checkpoints;
+    mod continued;
     mod gate;
     mod given;
     mod histories;

@@ -29,7 +29,7 @@ static IS_IN_SET_UP: AtomicBool = AtomicBool::new(true);
 /// Flags that mean nothing for a regular file. They mark a descriptor that is to be written later, and its copies.
 const HELD_BACK: c_int = libc::O_NONBLOCK | libc::O_ASYNC;
 
-/// These fail for a descriptor that cannot be written, though they write nothing.
+/// These fail for a descriptor that cannot be written, though all but the last few write nothing.
 static DEMANDS: &[&Import] = imports! {
     c"fdopen" => |&mut [descriptor, ..]| allow_writing(descriptor),
     c"lockf" => |&mut [descriptor, ..]| allow_writing(descriptor),
@@ -38,6 +38,9 @@ static DEMANDS: &[&Import] = imports! {
     c"fcntl64" => lock,
     c"mmap" => map,
     c"mmap64" => map,
+    c"write" => refuse_writing,
+    c"pwrite" => refuse_writing,
+    c"pwrite64" => refuse_writing,
 };
 
 /// A hold on a root, and the files that this process has added to it.
@@ -101,6 +104,15 @@ fn allow_writing(descriptor: usize) -> Option<isize> {
         open_on(descriptor, path.is_file().then_some(&path)?, wanted_flags(descriptor).ok()?).ok()?;
     }
     None
+}
+
+/// The kernel's `EBADF` would not say why.
+fn refuse_writing(&mut [descriptor, ..]: &mut [usize; 6]) -> Option<isize> {
+    (descriptor as RawFd >= 0 && is_held_back(descriptor as RawFd)).then_some(())?;
+    let path = fs::read_link(format!("/proc/thread-self/fd/{}", descriptor as RawFd))
+        .ok()
+        .filter(|it| it.is_file())?;
+    give_up(refuse(&start::get().store.first_name(&path).unwrap_or(path), super::deeds::EDITED))
 }
 
 fn lock(&mut [descriptor, command, ..]: &mut [usize; 6]) -> Option<isize> {
