@@ -150,6 +150,7 @@ impl Job {
         };
         if settings.gate == Some(true) {
             runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
+            shoal_os::gate::leave_call(false);
         }
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
@@ -433,7 +434,7 @@ impl Job {
         self.runtime.with(|engine| engine.fabric().expect_threads(is_threaded));
     }
 
-    /// Says whether the program may revoke communicators. Some ranks that wait for each other are then no deadlock.
+    /// Says whether the program would outlive a revocation. Some ranks that wait for each other are then no deadlock.
     pub fn expect_revocations(&self, are_expected: bool) {
         self.runtime.with(|engine| engine.expect_revocations(are_expected));
     }
