@@ -17,7 +17,7 @@ The record has only digests, so cells cannot be compared. Digests of blocks were
 But the fresh pass knows the checkpoint. It copies a suspect array at the end of the set-up, puts the saved value back into each cell that has stood still since, and digests that. The record costs no more.
 
 **Where the set-up ends cannot be seen.** `restarts += 1` after the protects, and `if (first) size /= 2` at the head of the first step, look alike. Call sites do not help, since both precede any call, and Python has only one site.
-So the excuse is for two shapes only: a single integer, and cells of a field whose other cells the steps change. A real scalar, a structure, and an array that is cleared after its restore are refused.
+So the excuse is for two shapes only: a single integer, and cells of a field whose other cells the steps change. A real scalar, a structure, and [an array that is cleared](bugs/check-excuses-a-wipe.md) after its restore are refused.
 A first step that changes such an integer before its first call, or a field's cell that no later step writes, still passes if that has not spread.
 
 **A wrong guess.** The first form took the old values from the image. A loop that begins with a commit saves the set-up's cells into the next image, and was refused. The record now carries them over.

@@ -17,9 +17,9 @@
 enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
 
 static char **habits;
-static int rank, size, crash_at = -1, restarts, commits, loses_keeper;
+static int rank, size, crash_at = -1, restarts, commits, floods, loses_keeper;
 static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
-static double push, soil, total, seconds, timers[20], many_timers[1024], share = 1, edged[CELLS + 1];
+static double push, soil, total, seconds, timers[20], many_timers[1024], share = 1, edged[CELLS + 1], series[1024];
 typedef struct {
     long rainfall;
     int step;
@@ -90,6 +90,10 @@ static void protect(void) {
         MPIX_Checkpoint_protect("share", &share, 1, MPI_DOUBLE);
     if (has("fills_edge") || has("clears"))
         MPIX_Checkpoint_protect("edged", edged, CELLS + 1, MPI_DOUBLE);
+    if (has("wipes_series") || has("wipes_count")) {
+        MPIX_Checkpoint_protect("series", series, 1024, MPI_DOUBLE);
+        MPIX_Checkpoint_protect("floods", &floods, 1, MPI_INT);
+    }
     if (has("counts_commits"))
         MPIX_Checkpoint_protect("commits", &commits, 1, MPI_INT);
     MPIX_Checkpoint_protect("mapped", mapped, mapped != NULL, MPI_LONG);
@@ -170,6 +174,7 @@ static void advance(FILE *forcing) {
     for (int i = 0; has("fills_edge") && i < CELLS; i++)
         edged[i] += 1 + i;
     edged[0] += has("clears") && step == 2;
+    series[step] = 1, floods += step == 2;
     fill_halo();
     for (int i = 0; i < CELLS; i++)
         speed[i] -= 0.3 * (height[i + 1] - height[i]) + push;
@@ -233,6 +238,10 @@ static int model(void *context) {
         edged[CELLS] = edged[0];
     if (has("clears"))
         memset(edged, 0, sizeof edged);
+    if (has("wipes_series"))
+        memset(series, 0, sizeof series);
+    if (has("wipes_count"))
+        floods = 0;
     if (has("counts_first"))
         fill_halo();
     FILE *forcing = has("forgets_position") ? fopen("forcing", "r") : NULL;

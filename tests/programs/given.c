@@ -2,6 +2,7 @@
  *
  *   settings  the set-up reads a flood from the file SETTINGS or `settings`, and it acts in step 35.
  *             With `protects_first`, it does so after its first protect
+ *   inherits  it reads the flood from descriptor 7
  *   overwrites in step 3, rank 1 writes that file anew
  *   reads     each step reads on in standard input. With `skips`, the set-up first skips the records that are done
  *   seeks     each step seeks to its record of 50,000 bytes there
@@ -54,6 +55,8 @@ static int model(void *unused) {
         if (settings)
             fclose(settings);
     }
+    if (has("inherits") && rank == 0)
+        flood = read_from(fdopen(7, "r"));
     if (has("depends"))
         MPIX_Checkpoint_depend_on("forcing");
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);

@@ -110,9 +110,9 @@ def _check_layout(name: str, array: Any) -> None:
 def _note_layout(name: str, array: Any) -> None:
     """Has checkpoints say how the array lies in its bytes. The job ends if the one that has restored it says otherwise."""
     if array.size:
-        _library.mpi_shoal_note_layout(name.encode(), b"type", str(array.dtype).encode())
+        _library.MPIX_Adapter_note_layout(name.encode(), b"type", str(array.dtype).encode())
     if array.flags.f_contiguous != array.flags.c_contiguous:
-        _library.mpi_shoal_note_layout(name.encode(), b"order", b"F" if array.flags.f_contiguous else b"C")
+        _library.MPIX_Adapter_note_layout(name.encode(), b"order", b"F" if array.flags.f_contiguous else b"C")
 
 
 def _is_numpy(array: Any) -> bool:

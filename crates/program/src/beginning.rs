@@ -118,6 +118,12 @@ pub fn rewind_inputs() -> io::Result<()> {
     Ok(())
 }
 
+/// The paths of those that this process has read in, or has closed.
+pub fn used_inputs() -> impl Iterator<Item = &'static Path> {
+    let is_used = |it: &&(OpenFile, u64)| rustix::fs::tell(borrow(it.0.descriptor)) != Ok(it.1);
+    BEGINNING.inputs.iter().filter(is_used).map(|it| it.0.path.as_path())
+}
+
 /// The descriptors of pipes beside standard input that a child would inherit, and could only read. Those of `make` come in pairs.
 pub fn inherited_pipes() -> Vec<RawFd> {
     let pipe = |entry: fs::DirEntry| {

@@ -51,8 +51,6 @@ fn the_library_exports_what_the_header_declares_and_nothing_else_but_what_hears_
     let declared = declared.chain(["exit", "__libc_start_main", "__cxa_thread_atexit_impl"]);
     // These tell the launcher of a status that no exit handler would see.
     let declared = declared.chain(["_exit", "_Exit"]);
-    // Only shoal_checkpoint.py calls this.
-    let declared = declared.chain(["mpi_shoal_note_layout"]);
     // These hide its handlers from the program.
     assert_eq!(exported, declared.chain(["sigaction", "signal", "__sysv_signal"]).collect());
     assert_eq!(exported.iter().filter(|name| name.starts_with("MPI_")).count(), 664);

@@ -88,6 +88,17 @@ fn so_is_one_whose_file_on_standard_input_has_changed() {
 }
 
 #[test]
+fn so_is_one_whose_set_up_reads_an_inherited_file_that_has_changed() {
+    let job = |flood, habit| {
+        let rank = format!("bash -c 'exec {} {habit} 7< settings'", model());
+        format!("echo 1000 > settings; MEANWHILE='echo {flood} > settings; kill -9 $model' {RUN} -- {rank}")
+    };
+    assert_prints(&format!("{}; [ $? != 0 ]", job(2000, "inherits")), &["settings has changed"]);
+    assert_prints(&job(1000, "inherits"), &["going on from", "level 1000"]);
+    assert_prints(&job(2000, ""), &["going on from", "level 0"]);
+}
+
+#[test]
 fn so_is_one_that_reads_another_inherited_pipe_again() {
     let job = |habit| {
         let rank = format!("bash -c 'exec {} {habit} 7< <(echo 1000)'", model());

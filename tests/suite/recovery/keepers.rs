@@ -293,6 +293,15 @@ fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     );
 }
 
+#[test]
+fn a_command_from_well_before_the_checkpoint_passes_the_check() {
+    let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'sum\\|error'";
+    assert_prints(
+        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &["going on from", "sum 7\n"],
+    );
+}
+
 /// The pipe stays open and idle until the job has ended. A set-up that got the steps' old command would carry it out twice.
 #[test]
 fn a_polled_pipe_repeats_no_command_in_silence_and_hangs_no_reader() {

@@ -77,6 +77,19 @@ impl Model {
         run
     }
 
+    /// The check refuses it for this `array`, or else it is right.
+    #[track_caller]
+    fn assert_never_wrong(&self, settings: &str, habits: &str, array: &str) {
+        let run = self.run(settings, habits);
+        if run.status.success() {
+            assert!(run.stderr.contains(" from checkpoint "), "{run}");
+            assert_eq!(run.value("result"), self.run("", habits).value("result"), "{run}");
+        } else {
+            assert_failed(&run, "has other values in");
+            assert_failed(&run, &format!("`{array}`"));
+        }
+    }
+
     #[track_caller]
     fn assert_proved_at_once(&self, settings: &str, habits: &str) {
         let run = self.assert_right(settings, habits);
@@ -202,6 +215,20 @@ fn no_difference_is_excused_for_its_size_or_its_place() {
     c().assert_warned("many_timers", "many_timers");
 }
 
+/// Both models are right, and their refusals are known issues.
+#[test]
+fn a_diagnostic_or_steady_padding_never_ends_on_a_wrong_result() {
+    for settings in ["CRASHES=12", "CRASHES=14", "CRASHES=22", "SHOAL_PROOF=rehearse"] {
+        c().assert_never_wrong(settings, "diagnoses", "timers");
+    }
+    c().assert_never_wrong("CRASHES=17", "steady_padding", "buoys");
+}
+
+#[test]
+fn a_count_of_restarts_is_no_forgotten_state_early_in_an_interval_either() {
+    c().assert_right("CRASHES=17", "counts_restarts");
+}
+
 #[test]
 fn cells_that_only_the_set_up_has_written_are_no_forgotten_state() {
     for habits in [
@@ -214,6 +241,12 @@ fn cells_that_only_the_set_up_has_written_are_no_forgotten_state() {
         assert!(!run.stderr.contains("warning: the"), "{run}");
     }
     c().assert_refused("CRASHES=19", "fills_edge forgets_speed", "height");
+}
+
+#[test]
+fn results_that_the_set_up_has_wiped_are_not_excused() {
+    c().assert_refused("CRASHES=19", "wipes_series counts_first", "series");
+    c().assert_refused("CRASHES=19", "wipes_count", "floods");
 }
 
 #[test]

@@ -10,6 +10,8 @@
 //! |---|---|
 //! | A single integer, such as a count of restarts | The first call that communicates |
 //! | A field of reals, whose other cells the steps change | The first call that finds a counter changed |
+//!
+//! Nor do they count if the set-up has wiped them, since they may have held the results of earlier steps.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +58,33 @@ impl Kind {
     }
 }
 
+/// The values that a set-up has left in the cells which it has changed.
+#[derive(Default)]
+struct Written {
+    cells: usize,
+    first: Vec<u8>,
+    is_varied: bool,
+}
+
+impl Written {
+    fn add(&mut self, cell: &[u8]) {
+        if self.cells == 0 {
+            self.first = cell.into();
+        }
+        self.cells += 1;
+        self.is_varied |= self.first != cell;
+    }
+
+    /// Whether it has set one cell to zero, or several to one value.
+    fn is_wipe(&self) -> bool {
+        match self.cells {
+            0 => false,
+            1 => self.first.iter().all(|&byte| byte == 0),
+            _ => !self.is_varied,
+        }
+    }
+}
+
 pub struct SetUp {
     image: Image,
     /// The arrays that have yet to be copied. Only those are that an earlier fresh pass has found to differ.
@@ -92,18 +121,23 @@ impl SetUp {
             let region = find(name).filter(|it| it.len() == left.len())?;
             let saved = self.image.array(name).filter(|it| it.len() == left.len())?;
             let (cell_bytes, originals, mut has_moved_on) = (kind.cell_bytes(), originals.get(name), false);
+            let mut written = Written::default();
             let digest = Digest::of_edited(&region, &mut Vec::new(), |start, chunk| {
                 for (cell, offset) in chunk.chunks_mut(cell_bytes).zip((start..).step_by(cell_bytes)) {
                     let place = offset..offset + cell.len();
                     if *cell == left[place.clone()] {
                         let original = originals.and_then(|it| it.get(&offset));
-                        cell.copy_from_slice(original.map_or(&saved[place], Vec::as_slice));
+                        let original = original.map_or(&saved[place], Vec::as_slice);
+                        if cell != original {
+                            written.add(cell);
+                            cell.copy_from_slice(original);
+                        }
                     } else {
                         has_moved_on = true;
                     }
                 }
             });
-            (has_moved_on == (*kind != Kind::Integer)).then(|| (name.clone(), digest))
+            (has_moved_on == (*kind != Kind::Integer) && !written.is_wipe()).then(|| (name.clone(), digest))
         };
         self.left.iter().filter_map(undo).collect()
     }

@@ -166,15 +166,10 @@ pub fn checkpoint_depend_on(filename: Text) -> Result {
 }
 
 /// For `shoal_checkpoint.py`, which alone knows how NumPy lays out the array that it has just protected. A failure ends the job.
-#[unsafe(no_mangle)]
-extern "C" fn mpi_shoal_note_layout(name: Text, what: Text, value: Text) {
-    let note = || {
-        let (name, what, value) = (name.read()?, what.read()?, value.read()?);
-        in_pass(|checkpoints, _| Ok(checkpoints.note_layout(&name, &what, value)?))
-    };
-    if let Err(error) = note() {
-        abort::end(&error, ERR_OTHER)
-    }
+pub fn note_layout(name: Text, what: Text, value: Text) -> Result {
+    let (name, what, value) = (name.read()?, what.read()?, value.read()?);
+    in_pass(|checkpoints, _| Ok(checkpoints.note_layout(&name, &what, value)?))
+        .or_else(|error| abort::end(&error, ERR_OTHER))
 }
 
 pub fn checkpoint_wait() -> Result {

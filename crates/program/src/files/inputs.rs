@@ -101,7 +101,10 @@ pub(super) fn note(call: &Call) {
     }
     let mut buffer = [0; _];
     let Some(path) = name.absolute(&mut buffer) else { return };
-    let path = Path::new(std::ffi::OsStr::from_bytes(path.to_bytes()));
+    note_path(Path::new(std::ffi::OsStr::from_bytes(path.to_bytes())), flags & O_ACCMODE != O_RDONLY);
+}
+
+fn note_path(path: &Path, is_writable: bool) {
     if SYSTEM_FOLDERS.iter().any(|it| path.starts_with(it))
         || path.iter().any(|name| CACHES_AND_PACKAGES.iter().any(|it| name == *it))
     {
@@ -115,7 +118,7 @@ pub(super) fn note(call: &Call) {
     }
     let sight = File::open(path).ok().and_then(|file| Sight::of(&file));
     let is_given = sight.is_some() && !has_changed_since(path, beginning::time());
-    read.insert(path.into(), Input { sight, is_given, is_writable: flags & O_ACCMODE != O_RDONLY });
+    read.insert(path.into(), Input { sight, is_given, is_writable });
 }
 
 /// One that has gone has changed too.
@@ -138,8 +141,9 @@ pub fn end() {
     *READ.lock().expect("nothing panics under it") = None;
 }
 
-/// Those that have been opened since the last call.
+/// Those that have been opened since the last call, and the inherited ones that have been read.
 pub fn take() -> BTreeMap<PathBuf, Input> {
+    unseen(|| beginning::used_inputs().for_each(|path| note_path(path, false)));
     let mut read =
         READ.lock().expect("nothing panics under it").as_mut().map(std::mem::take).unwrap_or_default();
     if read.is_empty() {
