@@ -53,7 +53,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A handler that passed SIGTERM on left the job running](chained-handler-swallowed-sigterm.md)
 - [A partition that changed after `MPI_Pready` was delivered](changed-partition.md)
 - [A changed send buffer jammed a healthy link](changed_send_buffer_breaks_the_link.md)
+- [The check excused results that the set-up had wiped](check-excuses-a-wipe.md)
 - [The check excused differences that it had seen](check-excuses-what-it-has-seen.md)
+- [The check refuses a diagnostic, and a polled command](check-refuses-diagnostics-and-commands.md)
 - [The check refused three right models](check-refuses-right-models.md)
 - [A disk with room for three checkpoints filled for good](checkpoint-disk-fills-for-good.md)
 - [A checkpoint reached the disk before the records that it followed](checkpoint-outlives-the-records-before-it.md)
@@ -94,6 +96,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](component-without-interface-receives-nothing.md)
 - [A copy of `mpiexec` started nothing under Slurm](copied_mpiexec_fails_in_slurm.md)
 - [Coverage notes went to one misnamed file](coverage-notes-go-to-one-misnamed-file.md)
+- [A crash in the first set-up ended the job](crash-before-the-loop-ended-the-job.md)
 - [Ranks that crashed during a short cut were never confirmed dead](crash-in-a-short-cut-is-never-confirmed.md)
 - [Once the disk had failed, a crash inside a commit ended the job](crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
 - [The launcher killed a crashed rank's wrapper, with status 0](crashed_ranks_wrapper_is_killed_with_status_0.md)
@@ -269,6 +272,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Isendrecv` refused a count that overstated its section](isendrecv_refuses_an_overstated_receive.md)
 - [A job failed after it had removed its checkpoint](job-fails-after-removing-its-checkpoint.md)
 - [A job went on from another user's checkpoint](job-resumes-another-users-checkpoint.md)
+- [A job that changes a file which its set-up has read cannot recover](job-rewrites-what-it-has-read.md)
+- [A job that stops at a signal to its models counts as finished (open)](job-whose-models-were-signalled-counts-as-finished.md)
 - [Other users could write in a join directory](join-directory-was-shared.md)
 - [`--join` refused `--ports` and `--address`](join_refuses_ports_and_address.md)
 - [The launcher of a node that has joined outlasts its job](joined-launcher-outlasts-its-job.md)
@@ -414,6 +419,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pause of two seconds beside a deep queue was taken for a broken link](pause-behind-a-queue.md)
 - [A pause put off the error for a node that loses large packets](pause-puts-off-the-error-for-a-bad-port.md)
 - [A paused aggregator wrote old data over what the others had saved since](paused-aggregator-writes-old-data.md)
+- [Open: in a recovery by hand, the child of a paused rank writes on](paused-rank-by-hand-does-not-stop-its-child.md)
 - [A wait for a lock overlooked a paused second reader](paused-second-reader.md)
 - [A rank that computed beside a pending write was taken to be deadlocked](pending-file-write-is-called-a-deadlock.md)
 - [A pending receive hid that a rank had finalized](pending-receive-hid-finalize.md)
@@ -456,6 +462,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A quick vote hung, or gave a paused rank another result](quick-votes.md)
 - [A thread that reused a closed number got `MPI_File_write_at`'s data in its own file](racing-thread-gets-shoals-write.md)
 - [A node with few good links took itself for cut off](rack-behind-a-bad-uplink-cuts-itself-off.md)
+- [A rank that had its final error hung on a child that its warden had stopped](rank-hangs-on-its-stopped-child.md)
 - [A rank that had missed an agree's result went on voting for 8 s](rank_that_missed_a_freed_agree_votes_on.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](read-only-file-perm.md)
@@ -573,6 +580,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A later set-up got a line that the steps had already used](set-up-gets-the-steps-input.md)
 - [A repeated set-up's calls were feigned, or went to private drafts](set-ups-calls-were-feigned.md)
 - [A set-up's commands erased committed records](set-ups-commands-erased-records.md)
+- [Settings on standard input bar a resume from checkpoint 1](settings-on-standard-input-bar-a-resume.md)
+- [A recovery still reads the next run's settings, in four ways](settings-that-the-check-misses.md)
 - [Another user could share a port of the job's](shared-ports.md)
 - [Long messages crashed ranks on a node of over 65](shared-ring-look-panics.md)
 - [A shared window trusted a left-out rank, and starved a writer](shared-windows.md)
@@ -635,8 +644,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A stale detour undid the return to the direct path](stale-detour-undoes-a-return.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](stale-handles.md)
 - [An outer step's `PMI_FD` failed an inner `srun --mpi=pmix`](stale-pmi-fd.md)
-- [A link's stall and a rank's pause were added up](stall-and-pause-are-added-up.md)
 - [A stale run won over a later one, or barred it](stale-run-wins.md)
+- [A link's stall and a rank's pause were added up](stall-and-pause-are-added-up.md)
 - [Stalled communicators put off the error of another](stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](stalled-deletion.md)
 - [A survivor read on in its standard input](standard_input_is_not_parked_by_a_recovery.md)
@@ -663,6 +672,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Lists of finalizing or paused ranks made healthy nodes silent](statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](stopped-ranks-killed.md)
 - [Stopping a tool that never calls MPI killed its wrapper](stopped_tool_kills_its_wrapper.md)
+- [On a mount that maps owners, a repeated set-up emptied the series](store-is-a-strangers-on-a-squashed-mount.md)
 - [A store beside a long put failed the window](store_beside_a_long_put_fails_the_window.md)
 - [A loop that stored in its own part under a lock was taken for one that polls](storing_in_own_window_is_taken_for_polling.md)
 - [A link is taken for broken in a storm of resets](storms-of-resets.md)
