@@ -7,6 +7,8 @@ use shoal_tests::{Job, Program, Run};
 
 const ACTS: [&str; 7] =
     ["abort", "error_then_abort", "fatal_mistake", "fatal_collective", "exit", "allreduce", "own_barrier"];
+/// The gate ends a victim that was left out before it can act. So only this act has it, and the others run with it off.
+const GATED: &str = "gated";
 /// What the victims abort or exit with.
 const CODE: i32 = 42;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,9 +23,10 @@ fn check_each(
     is_right: impl Fn(&[Run]) -> bool,
 ) {
     let program = Program::test("left_out");
-    // A victim waits for its handler of SIGCONT, which the gate keeps from running. It would then never act.
-    let gate = if fault == "pause_only" { "on" } else { "off" };
-    let job = |act: &str| program.job(&format!("{fault} {victims} {act}")).env("SHOAL_GATE", gate);
+    let job = |act: &str| {
+        let job = program.job(&format!("{fault} {victims} {act}"));
+        if act == GATED || fault == "pause_only" { job } else { job.env("SHOAL_GATE", "off") }
+    };
     let run = |act: &str| launch(job(act).out_of_turn(TIMEOUT));
     let outcomes: Vec<_> = thread::scope(|scope| {
         let jobs: Vec<_> = acts.iter().map(|act| scope.spawn(|| run(act))).collect();
@@ -46,7 +49,7 @@ fn survivors_finish(
     acts: &[&str],
     launch: impl Fn(Job) -> Vec<Run> + Sync,
 ) {
-    check_each(fault, victims, acts, launch, |runs| {
+    check_each(fault, victims, &[acts, &[GATED]].concat(), launch, |runs| {
         count(runs, " passed") == survivors
             && count(runs, "SUCCEEDED") == 0
             && runs.iter().all(|run| run.status.success())
@@ -56,11 +59,6 @@ fn survivors_finish(
 #[test]
 fn a_woken_rank_harms_nobody_on_its_own_node() {
     survivors_finish(2, "pause", 1, &ACTS, |job| vec![job.layout("1x3").run()]);
-}
-
-#[test]
-fn a_woken_rank_that_never_reaches_a_call_is_ended_by_its_gate() {
-    survivors_finish(2, "pause", 1, &["exit"], |job| vec![job.env("SHOAL_GATE", "on").layout("1x3").run()]);
 }
 
 #[test]
