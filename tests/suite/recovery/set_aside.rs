@@ -141,6 +141,15 @@ fn a_private_series_keeps_its_inode_and_its_mode() {
 }
 
 #[test]
+fn a_set_ups_commands_take_neither_what_commands_have_written_nor_the_last_runs_archive() {
+    let site = Site::new();
+    site.shell("mkdir plots; echo last > plots/first; echo 'rm -rf old; mv plots old; mkdir plots' > rotate");
+    site.shell("echo 'echo new > plots/first' > plot");
+    assert_whole(&site, &job(&site, "BEFORE=sh=rotate;open=w;head AFTER=sh=plot@1").run());
+    assert_eq!([read(&site, "old/first"), read(&site, "plots/first")], ["last\n", "new\n"]);
+}
+
+#[test]
 fn a_fault_before_the_jobs_first_protect_is_outlived() {
     let begins = "move=series,old;open=wx;head";
     for settings in [
@@ -350,6 +359,23 @@ fn a_user_who_is_not_root_has_a_private_store() {
     let user = "setpriv --reuid=nobody --regid=nogroup --clear-groups";
     site.shell(&format!("timeout 60 env LD_LIBRARY_PATH=.. VICTIM=0 FATE=lose '{BEGINS};sh=look@2' {user} ../shoal run --layout 3x1 --spares 1 -- ../set_up_script"));
     assert_eq!([read(&site, "series"), read(&site, "mode")], [series(30), "700nobody\n".into()]);
+}
+
+#[test]
+fn a_series_is_set_aside_on_a_mount_that_shows_another_owner() {
+    if !geteuid().is_root() || fs::File::open("/dev/fuse").is_err() {
+        return eprintln!("skipped: it needs root and FUSE");
+    }
+    let site = Site::new();
+    let (shoal, model) = (built("prefix/bin/shoal", "make"), Program::test("set_up_script"));
+    let job = format!("{} run --layout 3x1 --spares 1 -- {}", shoal.display(), model.path().display());
+    let script = format!(
+        "mkdir server mount && bindfs --force-user=nobody server mount || exit
+        env -C mount VICTIM=0 FATE=lose '{BEGINS}' timeout 120 {job}; status=$?; umount -l mount; exit $status"
+    );
+    fs::write(site.path("script"), script).unwrap();
+    site.shell("unshare --mount sh script");
+    assert_eq!(read(&site, "server/series"), series(30));
 }
 
 /// Each rank is a client of its own. Rank 0 writes, and its partner moves the files too.

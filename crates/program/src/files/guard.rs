@@ -29,7 +29,7 @@ static IS_IN_SET_UP: AtomicBool = AtomicBool::new(true);
 /// Flags that mean nothing for a regular file. They mark a descriptor that is to be written later, and its copies.
 const HELD_BACK: c_int = libc::O_NONBLOCK | libc::O_ASYNC;
 
-/// These fail for a descriptor that cannot be written, though they write nothing.
+/// These fail for a descriptor that cannot be written, though all but the last few write nothing.
 static DEMANDS: &[&Import] = imports! {
     c"fdopen" => |&mut [descriptor, ..]| allow_writing(descriptor),
     c"lockf" => |&mut [descriptor, ..]| allow_writing(descriptor),
@@ -38,6 +38,9 @@ static DEMANDS: &[&Import] = imports! {
     c"fcntl64" => lock,
     c"mmap" => map,
     c"mmap64" => map,
+    c"write" => refuse_writing,
+    c"pwrite" => refuse_writing,
+    c"pwrite64" => refuse_writing,
 };
 
 /// A hold on a root, and the files that this process has added to it.
@@ -103,6 +106,15 @@ fn allow_writing(descriptor: usize) -> Option<isize> {
     None
 }
 
+/// The kernel's `EBADF` would not say why.
+fn refuse_writing(&mut [descriptor, ..]: &mut [usize; 6]) -> Option<isize> {
+    (descriptor as RawFd >= 0 && is_held_back(descriptor as RawFd)).then_some(())?;
+    let path = fs::read_link(format!("/proc/thread-self/fd/{}", descriptor as RawFd))
+        .ok()
+        .filter(|it| it.is_file())?;
+    give_up(refuse(&start::get().store.first_name(&path).unwrap_or(path), super::deeds::EDITED))
+}
+
 fn lock(&mut [descriptor, command, ..]: &mut [usize; 6]) -> Option<isize> {
     let commands = [libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
     allow_writing(commands.contains(&(command as c_int)).then_some(descriptor)?)
@@ -128,6 +140,9 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
     let is_anew = change == Change::Empty
         || change == Change::Append && (flags & O_ACCMODE == O_WRONLY || part != Part::Linked)
         || change == Change::Create && matches!(part, Part::Begun | Part::Extended);
+    // HDF5 also looks at the name of a file that it has opened.
+    let is_real =
+        is_real || !is_anew && format_at(&kept) == Some("HDF5") && fs::hard_link(&kept, path).is_ok();
     if !is_anew {
         return (change != Change::Read || !is_real).then(|| if is_real { path.into() } else { kept });
     }
@@ -163,6 +178,10 @@ pub fn before_removing(path: &Path) {
             "the set-up clears the folder in which the run's files wait; put them in a folder below it",
         ));
     }
+    // The set-up may have opened the file, and may insist on taking its name.
+    if let Some((_, kept)) = start.store.find(path).filter(|it| it.0 > Part::Missed) {
+        let _ = fs::hard_link(kept, path);
+    }
     if start.is_blind || start.has_checkpoint && start.has_stepped {
         keep_if_old(path);
     }
@@ -178,7 +197,9 @@ pub fn before_renaming(from: &Path, to: &Path) {
     if is_kept {
         ALIASES.lock().expect("nothing panics under it").insert(to.into(), from.into());
     }
-    if is_kept || was_cut_short { keep_if_old(to) } else { before_removing(to) }
+    if is_kept || was_cut_short || start.is_blind || start.has_checkpoint && start.has_stepped {
+        keep_if_old(to);
+    }
 }
 
 fn keep_if_old(path: &Path) {
