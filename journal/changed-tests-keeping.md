@@ -9,3 +9,5 @@
 | All of left_out.rs in which a victim is left out | Set `SHOAL_GATE=off`, which was their default | Under the gate a victim is ended at its first write or signal, and so before most acts. Each also runs one job with the default |
 | `process_numbered` in moves.rs | Passes over `shoal-warden` | That has its keeper's variables |
 | `a_job_that_saves_nothing_still_removes_what_its_origin_has_outdated`, which is new | Its second run is unfinished, where it was first finished | So staged it passed without the fix: the old code went back to the stale run, and saved. `a_run_that_was_held_never_wins_over_its_finished_successor` has that case |
+
+`a_failed_write_to_disk_raises_nothing_in_python` likewise demands the same output and no exception, and now a failed job, since its last checkpoint is lost.

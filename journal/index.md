@@ -42,6 +42,7 @@
 - [commits-and-files](commits-and-files.md): a commit syncs every open file, what that costs, and what a recovery still cannot undo.
 - [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
 - [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
+- [least-share](least-share.md): bulk work gets a sixteenth of a rank's time, whatever the steps leave.
 
 ## Messages, memory and waiting
 - [connections](connections.md): direct and capped, since a relay fails for a third party.
@@ -112,6 +113,7 @@
 - [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
 - [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
 - [saving-keepers](saving-keepers.md): a last call in place of SIGKILL, and signals under each of Slurm's trackers.
+- [set-ups-and-their-files](set-ups-and-their-files.md): the run's files wait in a store while a set-up runs again.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
@@ -203,6 +205,8 @@
 - [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
 - [documentation](documentation.md): the pages' commands are run, on a fresh machine too, and the plot shows losses as it does wins.
+- [trials-of-the-worst-bugs](trials-of-the-worst-bugs.md): seven trials, what the mends themselves broke, and the leads.
+- [check-of-changed-tests](check-of-changed-tests.md): an independent reading of the tests that changed for [plain programs](changed-tests-plain.md), [set-ups](changed-tests-aside.md), [flushing](changed-tests-flush.md) and [saving](changed-tests-keeping.md).
 
 ## Measuring
 - [baseline](baseline.md): the first commit that did the main job.
@@ -228,3 +232,4 @@
 - [core-leftovers](core-leftovers.md), [detector-limits](detector-limits.md) and [unusual-programs](unusual-programs.md): why the remaining known issues are open.
 - [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
+- [cost-of-receipts-and-shares](cost-of-receipts-and-shares.md): what the mends of plain programs cost a leg and a halo.

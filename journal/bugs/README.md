@@ -490,6 +490,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A nonblocking collective write that was refused blocked](refused-iwrite-all-blocks.md)
 - [A relative seek undid another thread's write](relative-seek.md)
 - [A relay with few files failed a link with a way round](relay-with-few-files.md)
+- [Three ordinary habits met the store badly](renamed-series-is-published-with-a-hole.md)
 - [Notices that pushed each other out of a full view were announced again and again](renewed-notices.md)
 - [With few files, a shrink kept a node that was cut off](repairs-take-the-checks-file.md)
 - [Ranks that went back from a shrink to an agree cleared one that had missed it](repeated_agree_leaves_its_share_in_the_witness.md)
@@ -576,10 +577,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A sender that had forgotten a communicator finalized, though its message was lost](sender-forgets-a-lost-message.md)
 - [A send-and-receive kept its error until its send was taken](sendrecv-kept-its-error.md)
 - [A failed `MPI_Sendrecv` hid that it had taken a message](sendrecv-swallows-a-message.md)
+- [A resilient model's serial mode takes its rank (open)](serial-mode-of-a-resilient-model-takes-its-rank.md)
 - [The launcher crashed where its session had no number](session-zero.md)
 - [A later set-up got a line that the steps had already used](set-up-gets-the-steps-input.md)
 - [A repeated set-up's calls were feigned, or went to private drafts](set-ups-calls-were-feigned.md)
 - [A set-up's commands erased committed records](set-ups-commands-erased-records.md)
+- [A repeated set-up's `rm` and `mv` destroyed files that were on no list](set-ups-rm-deletes-compressed-snapshots.md)
 - [Settings on standard input bar a resume from checkpoint 1](settings-on-standard-input-bar-a-resume.md)
 - [A recovery still reads the next run's settings, in four ways](settings-that-the-check-misses.md)
 - [Another user could share a port of the job's](shared-ports.md)

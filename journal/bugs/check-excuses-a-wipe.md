@@ -13,3 +13,5 @@ Found by a model that wrote none of the code.
 **Open.** Values that differ from cell to cell still pass, and so does an integer that is reset to another value than zero: [check_excuses_results_that_the_set_up_has_overwritten](../../tests/known/check_excuses_results_that_the_set_up_has_overwritten).
 
 **Cost.** A right model whose unused halo is uniform, and has changed, is refused, as on ddb33aa3.
+
+Later cases: `check_excuses_results_that_the_set_up_has_wiped`.

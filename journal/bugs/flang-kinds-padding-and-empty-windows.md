@@ -15,3 +15,5 @@ Cases: `flang_f90_real_datatype_is_too_wide`, `flang_refuses_default_reals_in_a_
 **A wrong answer that we caused.** We first moved the mark to the link line that is shown, so that both ways could share their module files. A second tester compiled by hand with a widening flag, linked by `mpifort`, and got half of a derived type.
 
 **Cost.** Two sets of modules in the cache. CMake's builds still refuse `MPI_REAL` in a padded type, unless `FC=mpifort`.
+
+Later cases: `flang_linked_by_mpifort_sends_half_a_derived_type`.

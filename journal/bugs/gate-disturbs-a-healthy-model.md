@@ -13,3 +13,5 @@ Cases: `suspension_interrupts_a_kept_models_waits`, `forked_helper_hangs_on_a_st
 **Test.** `a_suspension_cuts_no_wait_short_and_holds_no_forked_helper` in [gate.rs](../../tests/suite/recovery/gate.rs).
 
 **Cost.** One `getpid` for each such wait. A bare system call is still cut short. A tester found `thrd_sleep` missing from the first list.
+
+Later cases: `suspension_cuts_short_thrd_sleep_by_hand`.

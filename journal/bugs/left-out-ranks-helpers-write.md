@@ -13,3 +13,5 @@ Cases: `left_out_ranks_timer_writes_on`, `lost_ranks_child_overwrites_the_result
 **Test.** `the_timers_and_commands_of_a_rank_that_is_cut_off_are_held_too` in [gate.rs](../../tests/suite/recovery/gate.rs), `what_a_model_has_started_dies_with_its_keeper`, and `a_hook_dies_with_its_lease_though_its_warden_is_paused_and_is_begun_again` in [restarts.rs](../../tests/suite/recovery/restarts.rs).
 
 **Cost.** One idle process for each keeper. A suspension begins a running hook again.
+
+Later cases: `child_with_its_own_environment_outlives_a_lost_keeper`.

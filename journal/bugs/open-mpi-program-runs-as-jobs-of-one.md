@@ -16,3 +16,5 @@ Cases: `open_mpi_program_runs_as_jobs_of_one`.
 
 **Still open** [behind a wrapper or an interpreter](../../tests/known/wrapper_hides_a_program_for_open_mpi). Open MPI speaks no PMI-1, so such a rank never calls the launcher. Two ways were weighed, and neither was built.
 Looking at the ranks' mappings is a race, and would refuse a farm of serial tasks that merely load the library. A variable that makes Open MPI's own start fail would also break any `mpirun` that a rank starts.
+
+Later cases: `open_mpi_behind_a_library_runs_as_jobs_of_one`.

@@ -22,3 +22,5 @@ A program that has shown one size in Fortran's calls, and means the other only i
 
 **Still open.** A guess can travel. The same tester had a rank with no cells lay out a file by `MPI_Type_size`. A `real(4)` buffer with a count of 0 now contradicts that guess too, but [a rank that passes none at all](../../tests/known/size_of_mpi_real_differs_between_ranks) still gets 8.
 The plug-in could mark a file that gives `MPI_REAL` a `real(4)` buffer, which would tell every rank as it starts. That was not tried.
+
+Later cases: `c_routine_sums_single_precision_as_doubles`, `type_size_misleads_single_precision_writers`.

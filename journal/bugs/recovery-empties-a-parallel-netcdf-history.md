@@ -13,3 +13,5 @@ Cases: `recovery_empties_a_parallel_netcdf4_history`.
 **Test.** `check_netcdf` in [the upstream suites](../../tests/upstream/suite.sh), which builds a parallel NetCDF. CI has none.
 
 **Cost.** The model must close the file, and open it after the protects.
+
+Later cases: `recovery_zeroes_pnetcdfs_count_of_records`.

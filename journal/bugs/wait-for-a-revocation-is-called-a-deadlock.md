@@ -16,3 +16,5 @@ Our first fix looked for the name `MPIX_Comm_revoke` among the waiter's symbols,
 **Test.** `in_a_program_that_may_revoke_a_deadlock_needs_every_rank_to_be_stuck_or_finalizing`.
 
 **Cost.** In such a program a true deadlock gets only the warning while another rank computes, polls or receives from any of over 64.
+
+Later cases: `python_deadlock_hangs_for_ever`, `revocation_is_still_called_a_deadlock`.
