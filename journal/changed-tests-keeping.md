@@ -11,3 +11,5 @@
 | `a_job_that_saves_nothing_still_removes_what_its_origin_has_outdated`, which is new | Its second run is unfinished, where it was first finished | So staged it passed without the fix: the old code went back to the stale run, and saved. `a_run_that_was_held_never_wins_over_its_finished_successor` has that case |
 
 `a_failed_write_to_disk_raises_nothing_in_python` likewise demands the same output and no exception, and now a failed job, since its last checkpoint is lost.
+
+`a_respawned_process_waits_for_a_job_that_is_silent` had the lost rank's own command wake the others, and that now dies with its keeper. The test wakes them itself, after the same 13 s.

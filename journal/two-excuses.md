@@ -6,7 +6,8 @@
 |---|---|
 | The array varies between fresh passes | Kept, whatever its size |
 | A large array varies, so all are excused | Gone |
-| Rounding in a race; bytes that could be padding | Gone. Either is excused once it varies. A digest is now only a checksum |
+| Bytes that could be padding | Gone. They are excused once they vary |
+| Rounding in a race | Taken out, and put back. On a busy machine eight fresh passes of an OpenMP sum agreed with each other and not with the first, and `sums_over_threads_and_wildcards_end_no_job` failed |
 | A scalar that stood still the first time | Gone, but for an integer that the set-up has changed |
 | An array that only the code after the commit has written | Gone. That may as well be a halved step size |
 | The record is an earlier job's | Gone. It is copied to the keeper, and treated like any |

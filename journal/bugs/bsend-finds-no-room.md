@@ -8,8 +8,8 @@ Cases: `bsend_finds_no_room_for_messages_that_were_received`.
 
 **Cause.** A message that goes with its RTS ends only at the CTS, and was charged until then. The program can know by another way that it has been received.
 
-**Fix.** A copy is charged only until all its data has left, which is before any receive of it can end. A flush still waits for the send's end. A bounded wait for room would have been one more timer.
+**Fix.** A buffered send never goes with its RTS, and its copy is charged only until all its data has left, which is before any receive of it can end. At first it still went so, and a full buffer then took a third message, against `buffered_sends_copy_their_data_and_keep_to_the_attached_size`. A flush still waits for the send's end. A bounded wait for room would have been one more timer.
 
 **Test.** `a_buffered_send_has_left_once_it_has_been_received`, with each lane late in turn. It fails if such a send is charged to its end.
 
-**Cost.** The heap may hold more than the attached size, by what the receivers' credit allows and what they have matched.
+**Cost.** A long buffered send to another node takes a round trip more. The heap may hold more than the attached size, by what the receivers have matched.

@@ -14,7 +14,7 @@
  *   depends   it names the file `forcing` to MPIX_Checkpoint_depend_on
  *   retypes   after a fault, the level is protected as a real
  *
- * STOP names a step after whose commit the model returns. After step 25, rank 0 once runs the command MEANWHILE,
+ * STOP names a step after whose commit the model returns. After step 25, rank 0 once runs the command MIDWAY,
  * which kills $model or $keeper.
  * Built with -DBY_HAND=CALL the program also names that call, which can keep its keeper from taking over before `main`. */
 #include <mpi.h>
@@ -78,9 +78,9 @@ static int model(void *unused) {
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (getenv("STOP") && step == atoi(getenv("STOP")))
             break;
-        if (step == 25 && rank == 0 && getenv("MEANWHILE") && mkdir("meanwhile", 0700) == 0) {
+        if (step == 25 && rank == 0 && getenv("MIDWAY") && mkdir("meanwhile", 0700) == 0) {
             char command[1000];
-            snprintf(command, sizeof command, "model=%d keeper=%d; %s", getpid(), getppid(), getenv("MEANWHILE"));
+            snprintf(command, sizeof command, "model=%d keeper=%d; %s", getpid(), getppid(), getenv("MIDWAY"));
             if (system(command) != 0)
                 return MPI_ERR_OTHER;
             pause();

@@ -105,8 +105,8 @@ pub const GATE_POLL: Duration = Duration::from_millis(20);
 /// So many threads may start between two of the gate's looks, and still be held at once. Any more are held at its next look.
 pub const SPARE_TIMERS: usize = 64;
 
-/// The gate's thread allocates nothing for up to so many threads. Only the room that is used takes memory.
-pub const GATE_THREADS: usize = 1 << 15;
+/// The gate's thread allocates nothing for up to so many threads. Their room counts against every gated rank's heap.
+pub const GATE_THREADS: usize = 1 << 12;
 
 /// The gate's thread may have to take leave of a launcher.
 pub const GATE_STACK_BYTES: usize = 256 << 10;

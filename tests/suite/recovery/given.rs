@@ -67,9 +67,8 @@ fn with_restarts_the_launcher_has_a_script_kept_from_its_first_line() {
 #[test]
 fn a_recovery_is_refused_if_the_settings_that_its_set_up_reads_have_changed() {
     let job = format!("{RUN} --spares 1 -- {} settings", model());
-    let after = |deed: &str, victim: &str| {
-        format!("echo 1000 > settings; MEANWHILE='{deed}; kill -9 ${victim}' {job}")
-    };
+    let after =
+        |deed: &str, victim: &str| format!("echo 1000 > settings; MIDWAY='{deed}; kill -9 ${victim}' {job}");
     for (deed, victim) in
         [("echo 2000 > settings", "model"), ("echo 2000 > settings", "keeper"), ("rm settings", "model")]
     {
@@ -83,7 +82,7 @@ fn a_recovery_is_refused_if_the_settings_that_its_set_up_reads_have_changed() {
 
 #[test]
 fn so_is_one_whose_file_on_standard_input_has_changed() {
-    let job = format!("MEANWHILE='echo 8 > input; kill -9 $model' {RUN} -- {} peeks < input", model());
+    let job = format!("MIDWAY='echo 8 > input; kill -9 $model' {RUN} -- {} peeks < input", model());
     assert_prints(&format!("echo 7 > input; ! {job}"), &["the file on standard input has changed"]);
 }
 
@@ -91,7 +90,7 @@ fn so_is_one_whose_file_on_standard_input_has_changed() {
 fn so_is_one_whose_set_up_reads_an_inherited_file_that_has_changed() {
     let job = |flood, habit| {
         let rank = format!("bash -c 'exec {} {habit} 7< settings'", model());
-        format!("echo 1000 > settings; MEANWHILE='echo {flood} > settings; kill -9 $model' {RUN} -- {rank}")
+        format!("echo 1000 > settings; MIDWAY='echo {flood} > settings; kill -9 $model' {RUN} -- {rank}")
     };
     assert_prints(&format!("{}; [ $? != 0 ]", job(2000, "inherits")), &["settings has changed"]);
     assert_prints(&job(1000, "inherits"), &["going on from", "level 1000"]);
@@ -102,7 +101,7 @@ fn so_is_one_whose_set_up_reads_an_inherited_file_that_has_changed() {
 fn so_is_one_that_reads_another_inherited_pipe_again() {
     let job = |habit| {
         let rank = format!("bash -c 'exec {} {habit} 7< <(echo 1000)'", model());
-        format!("SETTINGS=/dev/fd/7 MEANWHILE='kill -9 $model' {RUN} -- {rank}")
+        format!("SETTINGS=/dev/fd/7 MIDWAY='kill -9 $model' {RUN} -- {rank}")
     };
     assert_prints(&format!("! {}", job("settings")), &["a pipe that it has inherited"]);
     assert_prints(&job(""), &["going on from", "level 0"]);
@@ -118,7 +117,7 @@ fn what_a_keeper_cannot_follow_is_refused_at_once() {
 fn a_spare_for_rank_0_can_seek_in_a_long_file_on_standard_input() {
     let job = |deed: &str| {
         let job = format!("{RUN} --spares 1 -- {} seeks < input", model());
-        format!("seq -f %49999.0f 40 > input; MEANWHILE='{deed} kill -9 $keeper' {job}")
+        format!("seq -f %49999.0f 40 > input; MIDWAY='{deed} kill -9 $keeper' {job}")
     };
     assert_prints(&job(""), &["going on from", "level 820"]);
     assert_prints(&format!("{}; [ $? != 0 ]", job("rm input;")), &["cannot open the file that was"]);
@@ -142,7 +141,7 @@ fn a_job_that_resumes_does_not_take_old_records_of_standard_input_for_new_ones()
 
 #[test]
 fn an_array_is_not_restored_as_another_type_or_in_another_order() {
-    let job = format!("MEANWHILE='kill -9 $model' {RUN} -- {} retypes", model());
+    let job = format!("MIDWAY='kill -9 $model' {RUN} -- {} retypes", model());
     assert_prints(&format!("! {job}"), &["the array `level` has the type"]);
     for (habit, what) in [("transposes", "order C, but had F"), ("swaps_bytes", "type >f8, but had float64")]
     {

@@ -162,7 +162,13 @@ fn a_rank_that_exits_with_a_failure_is_respawned() {
 
 #[test]
 fn a_respawned_process_waits_for_a_job_that_is_silent() {
-    let run = relieved("silence", "--respawn").run();
+    let folder = TempDir::new().unwrap();
+    let stopped = folder.path().join("stopped");
+    output(Command::new("mkfifo").arg(&stopped));
+    let script = r#"read -r groups < "$0" && sleep 13 && kill -CONT $groups"#;
+    let mut waker = Command::new("sh").args(["-c", script]).arg(&stopped).spawn().unwrap();
+    let run = relieved("silence", "--respawn").env("STOPPED", stopped.to_str().unwrap()).run();
+    waker.kill().and_then(|()| waker.wait()).unwrap();
     assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
 }
 

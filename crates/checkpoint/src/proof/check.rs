@@ -53,7 +53,7 @@ pub enum Stepping {
 pub struct Finding {
     /// Those that differ, as they would if the model had forgotten something.
     pub suspects: Vec<String>,
-    /// Those that differ, as they have between two fresh passes.
+    /// Those that differ, as they have between two fresh passes, or by a race's rounding.
     pub excused: Vec<String>,
     /// Whether at least a whole step has been compared.
     pub is_enough: bool,
@@ -206,7 +206,8 @@ impl Check {
     /// Compares this pass with the fresh ones before it. It is called once, when no look can follow.
     pub fn teach(&mut self, lessons: &mut Lessons) {
         let (origin, Some((_, look))) = (self.record.preface.origin, &self.deepest) else { return };
-        let suspects = self.finding(&lessons.varying).suspects.into_iter().collect();
+        let suspects =
+            self.finding(&lessons.varying, super::watch::is_race(lessons)).suspects.into_iter().collect();
         let first = Trial { origin, passes: 0, look: look.clone(), suspects, at_commit: None };
         let mut trial = lessons.trial.take().filter(|it| it.origin == origin).unwrap_or(first);
         trial.passes += 1;
@@ -239,8 +240,8 @@ impl Check {
         matches!(look.moment, Moment::Call(..)) && self.record.preface.moved.contains(name)
     }
 
-    /// The `varying` arrays are left out.
-    pub fn finding(&self, varying: &BTreeSet<String>) -> Finding {
+    /// The `varying` arrays are left out. In a race, sums may be rounded differently, though all fresh passes happen to agree.
+    pub fn finding(&self, varying: &BTreeSet<String>, is_race: bool) -> Finding {
         let Some((place, look)) = self.deepest.as_ref().filter(|_| !self.is_astray) else {
             return Finding { is_doubtful: self.is_astray, ..Finding::default() };
         };
@@ -257,7 +258,7 @@ impl Check {
             } else if was_idle && !finding.is_enough {
                 // The counter may be counted up before the step's work, so that no step has been compared.
                 continue;
-            } else if varying.contains(name) {
+            } else if varying.contains(name) || is_race && then.differs_by_rounding(now) {
                 finding.excused.push(name.clone());
             } else {
                 finding.suspects.push(name.clone());

@@ -102,7 +102,9 @@ impl Known {
     }
 
     pub fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {
-        let digest = |name: &String| Some((name.clone(), Digest::of(&find(name)?, &mut self.scratch)));
-        self.contents.keys().filter_map(digest).collect()
+        let digest = |(name, &contents): (&String, _)| {
+            Some((name.clone(), Digest::of_typed(&find(name)?, contents, &mut self.scratch)))
+        };
+        self.contents.iter().filter_map(digest).collect()
     }
 }

@@ -65,3 +65,6 @@ pub const BYTES_IN_A_NANOSECOND: usize = 4;
 
 /// A record is worth beginning if there is time for so many calls, beside its first looks.
 pub const LEAST_CALLS: u32 = 64;
+
+/// Reals that differ by so many units in the last place, on average, differ only by rounding.
+pub const ROUNDING_ULPS: u64 = 64;

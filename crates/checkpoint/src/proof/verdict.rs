@@ -32,7 +32,8 @@ fn missing_passes(lessons: &Lessons, is_race: bool) -> u32 {
 /// Whether this rank wants another fresh pass, without running on to the commit first.
 pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
     let runs_on = u32::from(is_race && check.depth() < CHANGES_IN_A_RACE);
-    missing_passes(lessons, is_race) > runs_on && !check.finding(&lessons.varying).suspects.is_empty()
+    missing_passes(lessons, is_race) > runs_on
+        && !check.finding(&lessons.varying, is_race).suspects.is_empty()
 }
 
 fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
@@ -156,7 +157,7 @@ pub fn reach(
     let is_race;
     [is_race, lessons.has_warned] = any.map(|it| it == 1);
 
-    let finding = check.finding(&lessons.varying);
+    let finding = check.finding(&lessons.varying, is_race);
     let has_suspects = !finding.suspects.is_empty();
     let is_sure = has_suspects && missing_passes(lessons, is_race) == 0;
     if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {

@@ -881,8 +881,7 @@ impl<M: Clone> Outgoing<M> {
     pub fn has_left(&self, requests: &Requests, request: Request) -> bool {
         let (to, number) = requests.message_of(request);
         let message = self.outboxes.get(&to).and_then(|outbox| outbox.announced.get(&number));
-        message
-            .is_some_and(|it| it.request == request && (it.awaits_receipt || it.head_bytes == it.data.bytes))
+        message.is_some_and(|it| it.request == request && it.awaits_receipt)
     }
 
     /// The receiver of a pending send.
