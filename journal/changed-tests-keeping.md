@@ -13,3 +13,7 @@
 `a_failed_write_to_disk_raises_nothing_in_python` likewise demands the same output and no exception, and now a failed job, since its last checkpoint is lost.
 
 `a_respawned_process_waits_for_a_job_that_is_silent` had the lost rank's own command wake the others, and that now dies with its keeper. The test wakes them itself, after the same 13 s.
+
+`a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none` names the harness's `LAUNCHED_S` in `SHOAL_HOST_VARIABLES`, as the changelog tells users to. It differs between launchers, so the spare was refused.
+
+These last three changes came after [the independent check](check-of-changed-tests.md).

@@ -21,3 +21,7 @@ Files that the job has written are left out, and so are those of the system and 
 | Refuse if the input begins as before, and the steps have read but have not passed the saved place by a commit | Chosen |
 
 It misses a resumed job that reads more in its first interval than all earlier ones had, and [a short file that Python has buffered whole](../tests/known/resumed_script_reads_its_input_again). Those break the rule to set each file's position, and a record of steps would show them.
+
+## A set-up's own truncation passed for an input
+
+`a_series_has_one_header_after_a_fault_before_the_first_commit` failed once in a full run: the series, which each rank opens for update and empties, was said to have changed since the job began. By the code, a file's time moves in ticks, and so can predate a process that has just written it. A file that is opened for writing now also counts as written if it is empty, or its length has changed.

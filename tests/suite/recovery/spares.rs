@@ -405,7 +405,8 @@ fn a_rank_that_was_left_out_and_stays_stopped_is_respawned() {
 #[test]
 fn a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none() {
     let job = Program::test("relieved").job("input-before-by-hand").layout("1x1").options("--spares 1");
-    let runs = job.run_on_machines(4);
+    // Each launcher is told its own start.
+    let runs = job.env("SHOAL_HOST_VARIABLES", "LAUNCHED_S").run_on_machines(4);
     assert!(runs[3].status.success() && runs[3].stdout.contains("finished"), "{}", runs[3]);
 }
 

@@ -155,7 +155,11 @@ pub fn take() -> BTreeMap<PathBuf, Input> {
         let stream = open.iter().find(|it| Some((it.device, it.inode)) == identity);
         // Fortran opens input and output alike. One that is open and unread is for the steps to write.
         let is_unread = stream.is_some_and(|it| rustix::fs::tell(borrow(it.descriptor)) == Ok(0));
-        input.is_given = !input.is_writable || !is_unread && !has_changed_since(path, beginning::time());
+        // A file's time moves in ticks, and so can miss what the set-up did just after its start. An empty one has given nothing.
+        let bytes = fs::metadata(path).ok().map(|it| it.len()).filter(|&bytes| bytes > 0);
+        let is_written =
+            bytes != input.sight.map(|it| it.bytes) || has_changed_since(path, beginning::time());
+        input.is_given = !input.is_writable || !is_unread && !is_written;
         input.sight.iter_mut().for_each(|it| it.may_grow = stream.is_some());
     }
     read
