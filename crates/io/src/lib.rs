@@ -21,7 +21,6 @@ mod independent;
 mod limits;
 mod sidecar;
 mod stand_ins;
-mod undo;
 mod view;
 
 pub use crate::access::{Access, Buffer, Direction};

@@ -23,4 +23,3 @@ pub mod own_libraries;
 pub mod quarantine;
 pub mod relay;
 pub mod unbuffering;
-pub mod waits;

@@ -4,7 +4,6 @@ mod shared_windows;
 
 #[path = ""]
 mod long {
-    mod file_company;
     mod file_losses;
     mod files;
     mod one_sided;

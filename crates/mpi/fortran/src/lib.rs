@@ -14,7 +14,6 @@ mod argument;
 mod attribute;
 mod c_descriptor;
 mod callback;
-mod default_real;
 mod dialect;
 mod followed;
 mod format;

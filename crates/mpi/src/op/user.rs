@@ -2,7 +2,6 @@
 
 use std::ffi::c_int;
 use std::fmt;
-use std::mem::transmute;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
@@ -20,30 +19,28 @@ use crate::limits::UNCHECKED_SPAN_BYTES;
 const ALIGNMENT_BYTES: isize = 64;
 
 type Callback<Length> = unsafe extern "C" fn(Address, Address, *mut Length, *mut Datatype);
-/// As it is called, with an [adapter's context](crate::adapter::set_context).
-type Called<Length> = unsafe extern "C" fn(Address, Address, *mut Length, *mut Datatype, usize);
 
 /// The function, in either of its C types. Fortran's looks like C's, since a handle's first bytes are its integer.
 #[derive(Clone, Copy)]
 pub enum Function {
-    Narrow(Callback<c_int>, usize),
-    Wide(Callback<Count>, usize),
+    Narrow(Callback<c_int>),
+    Wide(Callback<Count>),
 }
 
 /// What `MPI_Op_create` or its large-count twin is given.
 pub trait Pointer {
-    fn with(self, context: usize) -> Function;
+    fn into(self) -> Function;
 }
 
 impl Pointer for Callback<c_int> {
-    fn with(self, context: usize) -> Function {
-        Function::Narrow(self, context)
+    fn into(self) -> Function {
+        Function::Narrow(self)
     }
 }
 
 impl Pointer for Callback<Count> {
-    fn with(self, context: usize) -> Function {
-        Function::Wide(self, context)
+    fn into(self) -> Function {
+        Function::Wide(self)
     }
 }
 
@@ -66,23 +63,16 @@ impl Bound {
 
     /// `inout = input op inout`, on arrays of `count` elements.
     pub fn call(&self, input: Address, inout: Address, count: usize) {
-        let most = if let Function::Narrow(..) = self.function { c_int::MAX as usize } else { usize::MAX };
+        let most = if let Function::Narrow(_) = self.function { c_int::MAX as usize } else { usize::MAX };
         for done in (0..count).step_by(most) {
             let done_bytes = (done as isize).wrapping_mul(self.datatype.typemap().extent_bytes());
             let (input, inout) = (input.offset(done_bytes), inout.offset(done_bytes));
             let (count, mut handle) = (most.min(count - done), self.datatype.handle());
             // SAFETY: by the caller's contract it is such a function, and both arrays have these elements.
-            // In C's calling convention, a function does not notice one argument more than it takes.
             unsafe {
                 match self.function {
-                    Function::Narrow(function, context) => {
-                        let function = transmute::<Callback<c_int>, Called<c_int>>(function);
-                        function(input, inout, &mut (count as c_int), &mut handle, context)
-                    }
-                    Function::Wide(function, context) => {
-                        let function = transmute::<Callback<Count>, Called<Count>>(function);
-                        function(input, inout, &mut (count as Count), &mut handle, context)
-                    }
+                    Function::Narrow(function) => function(input, inout, &mut (count as c_int), &mut handle),
+                    Function::Wide(function) => function(input, inout, &mut (count as Count), &mut handle),
                 }
             }
         }

@@ -31,7 +31,6 @@ pub fn init() -> Result<Job> {
         ));
     }
     let (raw, world, _alone) = raw::Job::join()?;
-    raw.expect_revocations(true);
     Ok(Job { raw, world: world.into() })
 }
 

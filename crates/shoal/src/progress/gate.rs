@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use shoal_agent::LEASE_TERM;
 use shoal_os::gate::{self, Lapse};
-use shoal_os::warden;
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::limits::KEEPERS_GRACE;
-use super::{RealEngine, Runtime, ending};
+use super::{Runtime, ending};
 use crate::init::settings::Settings;
 use crate::link;
-use crate::link::page::{Word, word};
 
 // A lease reaches the timers in time, even if the agent has to be taken over on the way.
 const _: () = assert!(
@@ -31,12 +29,6 @@ fn explain(cause: io::Error) -> io::Error {
     io::Error::new(cause.kind(), text)
 }
 
-fn install(lets_calls_pass: bool, patience: Duration, give_up: fn(Lapse)) -> io::Result<()> {
-    gate::install(link::lease(), lets_calls_pass, patience, give_up).map_err(explain)?;
-    shoal_program::waits::outlast_the_gate();
-    Ok(())
-}
-
 /// From now on a kept model runs only under its keeper's lease. If that stays away, a keeper in a vote gives up first.
 pub fn follow_keepers_lease() -> io::Result<()> {
     if link::is_kept() && !FOLLOWS_KEEPERS_LEASE.load(SeqCst) {
@@ -46,7 +38,7 @@ pub fn follow_keepers_lease() -> io::Result<()> {
                 ending::leave_at_gate(lapse)
             }
         };
-        install(false, patience, give_up)?;
+        gate::install(link::lease(), patience, give_up).map_err(explain)?;
         FOLLOWS_KEEPERS_LEASE.store(true, SeqCst);
     }
     Ok(())
@@ -55,24 +47,13 @@ pub fn follow_keepers_lease() -> io::Result<()> {
 impl Runtime {
     /// See [`Communicator::lend_lease`](crate::Communicator::lend_lease).
     pub(crate) fn lend_lease(&self) {
-        self.with(|engine| {
-            let heartbeat = engine.fabric().heartbeat();
-            heartbeat.publish_lease(link::lease());
-            heartbeat.publish_suspension(word(Word::SuspendedUntil));
-        });
+        self.with(|engine| engine.fabric().heartbeat().publish_lease(link::lease()));
         self.stop_following_own_lease();
     }
 
-    /// From now on a kept model's timeouts are suspended whenever its keeper's are.
-    pub(crate) fn follow_keepers_suspension(&self) {
-        if link::is_kept() {
-            self.with(|engine| engine.fabric().heartbeat().follow_suspension(word(Word::SuspendedUntil)));
-        }
-    }
-
-    /// For a recovery by hand. From now on the process runs unwarned only under its own lease, and ends if it is held for `patience`.
+    /// For `SHOAL_GATE`. From now on the process runs only under its own lease, and ends if that stays away for `patience`.
     pub(crate) fn follow_own_lease(&self, patience: Duration) -> io::Result<()> {
-        if link::is_kept() || link::is_keeper() || FOLLOWS_OWN_LEASE.swap(true, SeqCst) {
+        if link::is_kept() || link::is_keeper() {
             return Ok(());
         }
         self.with(|engine| {
@@ -80,21 +61,16 @@ impl Runtime {
             heartbeat.publish_lease(link::lease());
             heartbeat.have_agent_await_leases();
         });
-        install(true, patience, |lapse| ending::leave_at_gate(lapse))?;
-        warden::watch_descendants(link::lease())
+        FOLLOWS_OWN_LEASE.store(true, SeqCst);
+        gate::install(link::lease(), patience, |lapse| ending::leave_at_gate(lapse)).map_err(explain)
     }
 
-    /// Comes before a poll. A thread that would be held between two polls stays here instead, until it `has_answer` or a lease.
-    #[inline(always)]
-    pub(crate) fn outwait_lapse(&self, mut has_answer: impl FnMut(&mut RealEngine) -> bool) {
-        if gate::is_about_to_close() {
-            self.poll_until(|engine| (has_answer(engine) || !gate::is_about_to_close()).then_some(()));
-        }
-    }
-
-    /// Takes away a gate that follows the process's own lease, unless the process is known to be evicted.
+    /// Takes away a gate that follows the process's own lease. A process that is known to be evicted ends instead.
     pub(crate) fn stop_following_own_lease(&self) {
-        if FOLLOWS_OWN_LEASE.load(SeqCst) && !self.lock.enter().engine.is_evicted() {
+        if FOLLOWS_OWN_LEASE.swap(false, SeqCst) {
+            if self.lock.enter().engine.is_evicted() {
+                ending::leave_at_gate(Lapse::Evicted);
+            }
             gate::remove();
         }
     }

@@ -48,8 +48,6 @@ pub enum Request {
     Barrier,
     /// It waits for [`Session::give_receipt`].
     Flush,
-    /// It is a keeper that waits for the disk.
-    Saving,
     Note(Statement),
     Unknown(String),
 }
@@ -185,7 +183,6 @@ impl Session {
                     requests.push(Request::Note(Statement::Recovered(processes)))
                 }
                 Action::IgnoredRequest => requests.push(Request::Note(Statement::IgnoredRequest)),
-                Action::Saving => requests.push(Request::Saving),
                 Action::Keeping => requests.push(Request::Note(Statement::Keeping)),
                 Action::Started => requests.push(Request::Note(Statement::Started)),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),

@@ -9,5 +9,4 @@ mod poor_networks;
 mod long {
     mod broken_while_computing;
     mod damage;
-    mod stalled_machines;
 }

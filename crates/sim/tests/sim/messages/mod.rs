@@ -8,7 +8,6 @@ mod deadlines;
 mod deadlocks;
 mod freed_receives;
 mod idle_receives;
-mod lanes;
 mod long_halos;
 mod matching;
 mod ordering;

@@ -12,8 +12,7 @@ impl Job {
         for _ in 0..time.as_millis() / 100 {
             self.members[0].channels.check_reach();
             self.run_for(ms(100));
-            let is_cut_off =
-                self.members[0].channels.cx.reach().checks(self.now()) == shoal_agent::Checks::Failing;
+            let is_cut_off = self.members[0].channels.cx.reach().is_cut_off(self.now());
             latest = if is_cut_off { latest + ms(100) } else { Duration::ZERO };
             longest = longest.max(latest);
         }
