@@ -301,6 +301,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Links were probed too seldom in a large job](late-probes.md)
 - [A recovery that was refused late lost the checkpoint from which it had started](late-refusal-drops-its-checkpoint.md)
 - [A rank that woke just after its node was taken for paused](late-riser.md)
+- [A warden's thread that started late aborted a rank that had no memory left](late-warden-aborts-a-rank-without-memory.md)
 - [After the other machine was lost, no signal ended the launcher](launcher-ignores-sigterm-and-timeout-after-a-machine-is-lost.md)
 - [`shoal run` killed a stopped rank during a suspension](launcher-killed-a-rank-during-a-suspension.md)
 - [The launcher lost output, and exited with 0](launcher-loses-output.md)

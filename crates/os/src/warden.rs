@@ -181,8 +181,10 @@ impl Mark {
 pub fn watch_descendants(lease: &'static AtomicU64) -> io::Result<()> {
     let mark = Mark::choose();
     mark.put_on();
+    let (ready, until_ready) = std::sync::mpsc::channel::<()>();
     let body = move || {
         gate::exempt_this_thread();
+        drop(ready);
         let rest = |time| {
             thread::sleep(time);
             !gate::is_removed()
@@ -190,7 +192,10 @@ pub fn watch_descendants(lease: &'static AtomicU64) -> io::Result<()> {
         watch(lease, &|| mark.bearers(process::getpid()), rest);
         signal_stopped(Signal::CONT);
     };
-    spawn_library_thread("shoal-warden", GATE_STACK_BYTES, body).map(drop)
+    spawn_library_thread("shoal-warden", GATE_STACK_BYTES, body)?;
+    // A thread that starts once the program has used up its memory aborts the process.
+    let _ = until_ready.recv_timeout(crate::limits::GATE_START_TIME);
+    Ok(())
 }
 
 /// For a keeper. A process watches over all that its model starts, and kills them once the result is closed, as it is when the keeper
