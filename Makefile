@@ -43,7 +43,9 @@ FORTRAN_LIBRARY := $(notdir $(FORTRAN_FILES))
 MPICH_FILES := $(addprefix $(RELEASE)/mpich/,libmpi.so.12 libmpifort.so.12 libmpich.so.12 libmpichfort.so.12)
 
 # gfortran's plug-in picks among these forms of the modules: by the flag that widens reals, then with -c for C descriptors or -a for addresses.
+# Those that start with old- are for -std=f95 and -std=f2003.
 MODULE_FORMS := $(foreach name,default default-real-8 default-real-16 real-4-real-8 real-4-real-16,$(name) $(name)-c $(name)-a)
+MODULE_FORMS += $(MODULE_FORMS:%=old-%)
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
@@ -115,9 +117,9 @@ build/fortran/mpi.o: build/fortran/mpi.f90
 # gfortran looks for modules beside the source first, so each form has a copy.
 build/fortran/%/built: build/fortran/mpi.f90
 	mkdir -p $(@D) && cp $< $(@D)
-	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(patsubst %-a,%,$(*:-c=))) \
-		$(if $(filter %-c,$*),-DC_DESCRIPTORS) $(if $(filter %-a,$*),-DADDRESSES) $(if $(filter real-4-%,$*),-DNO_REAL_4) \
-		-ffree-line-length-none -J$(@D) $(@D)/$(<F)
+	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(patsubst old-%,%,$(patsubst %-a,%,$(*:-c=)))) \
+		$(if $(filter %-c,$*),-DC_DESCRIPTORS) $(if $(filter %-a,$*),-DADDRESSES) $(if $(findstring real-4-,$*),-DNO_REAL_4) \
+		$(if $(filter old-%,$*),-DOLD_STANDARD) -ffree-line-length-none -J$(@D) $(@D)/$(<F)
 	touch $@
 
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c

@@ -50,7 +50,7 @@ def run(shoal: Path, folder: Path) -> tuple[float, str]:
     command = [str(shoal), "run", *network, *faults, "--", "./model", "forecast=yes", "state=16000000"]
     log = folder / "log"
     with log.open("w") as output:
-        settings = os.environ | {"SHOAL_COMPRESSION": "off"}
+        settings = os.environ | {"SHOAL_COMPRESSION": "off", "SHOAL_REPLACE_SLOW_NODES": "on"}
         job = subprocess.Popen(command, cwd=folder, env=settings, stdout=output, stderr=output)
     while not (steps := steps_in(log.read_text())):
         assert job.poll() is None, log.read_text()

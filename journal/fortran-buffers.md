@@ -122,6 +122,8 @@ A choice of descriptor for each call would need a module for each mixture, and t
 So where no call of that procedure in the file has gaps in that argument, its stub sets the strides, and the file keeps its C descriptors. A file that broadcasts both an allocatable array and a section still loses them:
 a stray unit looks just like the strides of `cells%depth`.
 
+That stub trusted the parse tree, and [gave wrong answers](bugs/stub-overwrites-real-strides.md). It now checks the strides, and replaces only those that no section can have.
+
 ### The matrix
 
 Four cells of each form, 1,816 in all.

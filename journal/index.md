@@ -42,6 +42,7 @@
 - [commits-and-files](commits-and-files.md): a commit syncs every open file, what that costs, and what a recovery still cannot undo.
 - [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
 - [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
+- [least-share](least-share.md): bulk work gets a sixteenth of a rank's time, whatever the steps leave.
 
 ## Messages, memory and waiting
 - [connections](connections.md): direct and capped, since a relay fails for a third party.
@@ -50,11 +51,15 @@
 - [large-tables](large-tables.md): splits, tables and plans among 196,608 ranks.
 - [listed-counts](listed-counts.md): a commit at that size needs no counts for all ranks. A restore and pencil columns still miss their aims.
 - [few-connections](few-connections.md): long allgathers in chunks, a restore within its aim, and where a commit's and an agree's time goes.
+- [few-peers](few-peers.md): the count of peers in the cost, and long reductions and broadcasts in pieces.
+- [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
+- [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
 - [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
@@ -94,14 +99,21 @@
 - [deadlocks](deadlocks.md): a wait that is proved never to end fails.
 - [moves](moves.md): ranks leave a node that limps or is drained, and can go back.
 - [cost-of-faults](cost-of-faults.md): what a commit and each kind of fault cost, and why a thinner copy gains nothing.
+- [restarts-on-request](restarts-on-request.md), [late-keepers](late-keepers.md), [same-input](same-input.md) and [two-excuses](two-excuses.md): a restart never changes the answer unseen. [changed-tests-passes](changed-tests-passes.md) lists what that changed.
 - [proof-of-recovery](proof-of-recovery.md): the repeated steps are compared with the first time round.
 - [resumed-jobs](resumed-jobs.md): that record goes to disk, and a new job is held to it. [blind-spots](blind-spots.md): what is still missed, and what a replay would see. [trial-of-blind-spots](trial-of-blind-spots.md): a second reader on both.
+- [gate-by-hand](gate-by-hand.md): calls pass the gate, and wardens hold what a rank has started.
 - [gate](gate.md): a timer for each thread holds a rank whose lease has lapsed.
+- [output-after-a-commit](output-after-a-commit.md): where a stream stands after a recovery, and what no pass writes again.
+- [seeded-set-ups](seeded-set-ups.md): models with faults against plain runs, and [the bugs that were planted](planted-in-set-ups.patch).
+- [undo-logs](undo-logs.md): who applies one, and how parallel HDF5 has one. [Refusing its chunks](refusing-parallel-chunks.patch) was not enough.
 - [restarts](restarts.md): an unchanged model is started again, after a hook that runs once; MITgcm.
 - [files-and-restarts](files-and-restarts.md): a set-up that runs again works on drafts of the files that exist.
 - [finding-tests](finding-tests.md): how tests are named and marked, and the builds for contributors.
 - [moving-arrays](moving-arrays.md): a checkpoint follows arrays that are swapped or allocated again.
 - [last-checkpoint](last-checkpoint.md): the confirmed one reaches the disk before a job ends, and stays there.
+- [saving-keepers](saving-keepers.md): a last call in place of SIGKILL, and signals under each of Slurm's trackers.
+- [set-ups-and-their-files](set-ups-and-their-files.md): the run's files wait in a store while a set-up runs again.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
@@ -193,6 +205,8 @@
 - [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
 - [documentation](documentation.md): the pages' commands are run, on a fresh machine too, and the plot shows losses as it does wins.
+- [trials-of-the-worst-bugs](trials-of-the-worst-bugs.md): seven trials, what the mends themselves broke, and the leads.
+- [check-of-changed-tests](check-of-changed-tests.md): an independent reading of the tests that changed for [plain programs](changed-tests-plain.md), [set-ups](changed-tests-aside.md), [flushing](changed-tests-flush.md) and [saving](changed-tests-keeping.md).
 
 ## Measuring
 - [baseline](baseline.md): the first commit that did the main job.
@@ -218,3 +232,4 @@
 - [core-leftovers](core-leftovers.md), [detector-limits](detector-limits.md) and [unusual-programs](unusual-programs.md): why the remaining known issues are open.
 - [cost-of-correctness](cost-of-correctness.md): what the fixes since the last release cost.
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
+- [cost-of-receipts-and-shares](cost-of-receipts-and-shares.md): what the mends of plain programs cost a leg and a halo.

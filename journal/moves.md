@@ -53,6 +53,6 @@ SIGTERM to one node's launcher moved its ranks, and no death was reported. On a 
 
 - A keeper that a move has left over exits. It cannot be a spare again, since the failure log only ever grows. So a move in vain costs a node's worth of spares, which is why they are bounded.
 - A move waits for a commit. A model that commits every ten minutes limps for up to twenty.
-- A model that has forgotten state, and would have ended right if left on its slow node, is refused after a move as after a fault ([test](../tests/known/forgetful_model_is_refused_after_a_move)). Going back to the old node does not help, since the state died with the old models.
+- A model that has forgotten state, and would have ended right if left on its slow node, is refused after a move as after a fault. So moves are [now made only on request](restarts-on-request.md). Going back to the old node does not help, since the state died with the old models.
   If those were only suspended, the new pass would by then have written its wrong values over their records, and they would end with status 0. So it takes [a probe](proof-of-recovery.md#trying-to-close-those). The error names the setting that prevents such moves.
 - Not measured: a run of ten minutes with a fault of another kind each minute, from which the share of time lost to one fault an hour would follow.

@@ -3,7 +3,7 @@
 **The problem.** A halo of 1 MiB had 0.6 to 0.7 of the best peer's speed. Its sender copied each fragment to a snapshot, which the kernel copied again, and at the end copied all that was unacknowledged.
 
 [Lingering for the acknowledgement](with-the-rts.md) had been taken out: it came late, and a receiver that left made a delivered send look hopeless. A *receipt* is a frame of the engine's, a second CTS.
-So a departure cannot overtake it, and the message waits in the state that a single copy's does. It takes the bulk lane, where it acknowledges the fragments.
+The message waits in the state that a single copy's does. The receipt first took the bulk lane, to acknowledge the fragments there, and we wrongly held that no departure could [overtake it](bugs/receipt-is-overtaken.md).
 It costs a round trip, so only a sender with other work on a fast link asks for one: the very one that sends no head.
 
 ## The options

@@ -25,6 +25,8 @@ for target; do
             # Slurm's plugin loads it by its name for linking. It brings hwloc.
             pkg-config --exists pmix 2> /dev/null || missing="$missing libpmix-dev"
             pkg-config --exists netcdf hdf5 2> /dev/null || missing="$missing libnetcdf-dev libhdf5-dev"
+            need ncdump:netcdf-bin
+            pkg-config --exists fuse3 2> /dev/null || missing="$missing libfuse3-dev"
             [ -e /usr/include/c++/v1/fstream ] || missing="$missing libc++-dev libc++abi-dev" ;;
         rdma)
             need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 nft:nftables fi_info:libfabric-bin

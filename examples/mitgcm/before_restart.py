@@ -3,22 +3,35 @@
 
 It moves the logs, which the model would overwrite, into a new folder restart.N, with a copy of `data`.
 It then changes `data` so that the run goes on from that pickup, and ends where it would have.
-It knows the pickups of MDSIO, in tiles or from useSingleCpuIO.
+It knows the pickups of MDSIO: in tiles, from useSingleCpuIO, or from globalFiles.
+It takes only one that this job has written and that it can show to be whole. It fails if the run cannot start again at all.
 """
 
 from __future__ import annotations
 
+import functools
+import glob
 import itertools
 import os
 import re
 import shutil
 import sys
+from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 DATA = Path("data")
 META_NAME = re.compile(r"(pickup[^.]*)\.(ckpt[A-Z]|.+?)((?:\.\d{3,}\.\d{3,})?)\.meta")
 MAIN = "pickup"
+GROUP = re.compile(r"(?m)^[ \t]*[&$](\w+)")
+TOKEN = re.compile(
+    r"""(?mx)
+    ^\#.* | !.*
+    | (?P<end> / | [&$]\w* )
+    | (?P<name> [A-Za-z]\w* \s* (?: \([^)]*\) )? ) \s* =
+    | (?P<value> (?: '[^']*' | "[^"]*" | [^\s,/&$!'"] )+ ) [ \t]* ,?
+    """
+)
 
 
 class Piece(NamedTuple):
@@ -36,13 +49,55 @@ class Pickup(NamedTuple):
     packages: dict[str, dict[str, Piece | None]]
 
 
-def without_comments(namelist: str) -> str:
-    return re.sub(r"(?m)^#.*", "", namelist)
+def fail(why: str) -> NoReturn:
+    sys.exit(f"before_restart.py: {why}")
+
+
+class Assignment(NamedTuple):
+    """One parameter of a namelist, with its place in the file's text."""
+
+    group: str
+    name: str
+    values: list[str]
+    start: int
+    end: int
+
+
+def assignments(text: str) -> list[Assignment]:
+    """What the model reads: neither comments, nor what stands between two groups. Names are in lower case."""
+    found: list[Assignment] = []
+    position = 0
+    while head := GROUP.search(text, position):
+        position = len(text)
+        for token in TOKEN.finditer(text, head.end()):
+            if token["end"]:
+                position = token.end()
+                break
+            if token["name"]:
+                name = re.sub(r"\s", "", token["name"]).lower()
+                found.append(Assignment(head[1].lower(), name, [], token.start(), token.end()))
+            elif token["value"] and found:
+                found[-1] = found[-1]._replace(values=[*found[-1].values, token["value"]], end=token.end())
+    return found
+
+
+def value(namelist: str, name: str) -> str | None:
+    """The first element of a parameter, which may be written as in `15*1200.`. The last assignment counts."""
+    names = {name.lower(), f"{name.lower()}(:)", f"{name.lower()}(1)"}
+    given = [it for it in assignments(namelist) if re.sub(r"\(1?:\d*\)", "(:)", it.name) in names and it.values]
+    return re.sub(r"^\d+\*", "", given[-1].values[0]) if given else None
 
 
 def number(namelist: str, name: str) -> float | None:
-    values = re.findall(rf"(?i)\b{name}\s*=\s*([-+.\d][-+.\dde]*)", without_comments(namelist))
-    return float(values[-1].lower().replace("d", "e")) if values else None
+    word = value(namelist, name)
+    try:
+        return None if word is None else float(re.sub(r"(?i)[dq]", "e", word))
+    except ValueError:
+        fail(f"cannot read `{word}`, the value of {name}; write it as a plain number")
+
+
+def is_true(namelist: str, name: str) -> bool:
+    return (value(namelist, name) or "").lstrip(".").lower().startswith("t")
 
 
 def read_piece(meta: Path, must_list_fields: bool) -> Piece | None:
@@ -77,9 +132,9 @@ def find_pickups(since: float) -> list[Pickup]:
 def blank_tiles() -> int:
     """The tiles that are all land, and that no process has."""
     exchanges = Path("data.exch2")
-    text = without_comments(exchanges.read_text()) if exchanges.exists() else ""
-    lists = re.findall(r"(?i)blankList[^=]*=([\s\d,*]*)", text)
-    return len({int(word.split("*")[-1]) for word in re.findall(r"[\d*]+", " ".join(lists))} - {0})
+    text = exchanges.read_text(encoding="latin-1") if exchanges.exists() else ""
+    words = [word for it in assignments(text) if it.name.startswith("blanklist") for word in it.values]
+    return len({int(word.split("*")[-1]) for word in words} - {0})
 
 
 def whole_iteration(pickup: Pickup, packages: int) -> int | None:
@@ -95,32 +150,50 @@ def whole_iteration(pickup: Pickup, packages: int) -> int | None:
     return tile.iteration if (len(main) + blank_tiles()) * tile.cells >= tile.cells_of_domain else None
 
 
-def replace(path: Path, contents: bytes) -> None:
-    """It changes no file that `path` is a link to."""
+def files_of(suffix: str, since: float | None = None) -> list[Path]:
+    """The model also reads a file whose name ends in the suffix."""
+    files = [file for end in ("", ".*") for file in Path().glob(f"pickup*.{glob.escape(suffix)}{end}")]
+    return [file for file in files if since is None or file.exists() and file.stat().st_mtime >= since]
+
+
+def all_ranks_have_written(pickup: Pickup, namelist: str, job_start: float) -> bool:
+    """With globalFiles each rank writes a part of one file, and rank 0 describes that without waiting for the others.
+
+    They are known to have finished only once a later pickup has been begun, since the steps between the two wait for all ranks.
+    That must be in the same start of the model. So each restart writes `data` anew, whose time then marks the start.
+    """
+    if is_true(namelist, "useSingleCpuIO") or all("" not in tiles for tiles in pickup.packages.values()):
+        return True
+    times = [file.stat().st_mtime_ns for file in files_of(pickup.suffix, job_start)]
+    latest = max(file.stat().st_mtime_ns for file in Path().glob("pickup*.data") if file.exists())
+    return DATA.stat().st_mtime_ns < min(times) and max(times) < latest
+
+
+def replace(path: Path, write: Callable[[Path], object]) -> None:
+    """The file is whole or unchanged. It changes no file that `path` is a link to."""
     draft = path.with_name(f".{path.name}.new")
-    with draft.open("wb") as file:
-        file.write(contents)
-        file.flush()
+    write(draft)
+    with draft.open("rb") as file:
         os.fsync(file.fileno())
     draft.replace(path)
 
 
-def copy_pickup(old: str, new: str) -> None:
-    """In the order in which the model writes, so that a copy which is cut short counts as torn."""
-    files = Path().glob(f"pickup*.{old}*")
+def copy_pickup(files: list[Path], old: str, new: str) -> None:
+    """In the order in which the model writes, so that a copy which is cut short counts as torn. It keeps the files' times."""
     for file in sorted(files, key=lambda it: (it.suffix == ".meta", it.name.startswith(f"{MAIN}."))):
-        replace(Path(file.name.replace(old, new)), file.read_bytes())
+        replace(Path(file.name.replace(old, new)), functools.partial(shutil.copy2, file))
 
 
 def with_values(namelist: str, values: dict[str, object]) -> str:
     """Sets these parameters of PARM03, or takes out those that are None."""
-    assignment = re.compile(rf"""(?i)\b(?:{"|".join(values)})\s*=\s*(?:'[^']*'|"[^"]*"|[^\s,/&]+)[ \t]*,?""")
-    lines = [line if line.startswith("#") else assignment.sub("", line) for line in namelist.split("\n")]
-    lines = [line for line, old in zip(lines, namelist.split("\n")) if line.strip() or line == old]
-    added = "".join(f"\n {name}={value!r}," for name, value in values.items() if value is not None)
-    changed, count = re.subn(r"(?im)^[ \t]*&PARM03\b", lambda head: head[0] + added, "\n".join(lines))
+    names = {name.lower() for name in values}
+    for old in reversed([it for it in assignments(namelist) if it.group == "parm03" and it.name in names]):
+        before, after = namelist[: old.start], namelist[old.end :]
+        namelist = (re.sub(r"\n[ \t]*\Z", "", before) if after.startswith("\n") else before) + after
+    added = "".join(f"\n {name}={it!r}," for name, it in values.items() if it is not None)
+    changed, count = re.subn(r"(?im)^[ \t]*[&$]PARM03\b", lambda head: head[0] + added, namelist)
     if count != 1:
-        sys.exit("before_restart.py: `data` must have one namelist PARM03")
+        fail("`data` must have one namelist PARM03")
     return changed
 
 
@@ -134,10 +207,10 @@ class Span(NamedTuple):
 
 def read_span(namelist: str) -> Span:
     """It follows the model's own rules for what is not given."""
-    names = ["deltaTClock", "deltaT", "deltaTtracer", r"dTtracerLev(?:\([^)]*\))?", "deltaTmom", "deltaTfreesurf"]
+    names = ["deltaTClock", "deltaT", "deltaTtracer", "dTtracerLev", "deltaTmom", "deltaTfreesurf"]
     step = next(filter(None, (number(namelist, name) for name in names)), None)
     if step is None:
-        sys.exit("before_restart.py: `data` has no time step; set deltaTClock")
+        fail("`data` has no time step; set deltaTClock")
     first, start, base = number(namelist, "nIter0"), number(namelist, "startTime"), number(namelist, "baseTime") or 0.0
     if first is None:
         first = 0 if start is None else round((start - base) / step)
@@ -148,33 +221,27 @@ def read_span(namelist: str) -> Span:
     return Span(int(first), int(last), base)
 
 
-def put_logs_away() -> None:
+def put_logs_away() -> Path:
     folder = next(it for it in (Path(f"restart.{count}") for count in itertools.count(1)) if not it.exists())
     folder.mkdir()
     shutil.copy(DATA, folder)
     for log in [*Path().glob("STDOUT.*"), *Path().glob("STDERR.*")]:
         log.rename(folder / log.name)
+    return folder
 
 
-def main() -> None:
-    if not DATA.exists():
-        sys.exit(f"before_restart.py: {Path.cwd()} has no file `data`; start the job in the model's directory")
-    namelist = DATA.read_text(encoding="latin-1")
-    span = read_span(namelist)
-    pickups = find_pickups(float(os.environ.get("SHOAL_JOB_START", DATA.stat().st_mtime)))
-    packages = max((len(pickup.packages) for pickup in pickups), default=0)
-    whole = {whole_iteration(pickup, packages) or 0: pickup.suffix for pickup in pickups}
-    # The last steps are taken again even if they were saved, so that the run ends as it would have.
-    iteration = max((it for it in whole if span.first < it < span.last), default=None)
-    put_logs_away()
-    if iteration is None:
-        print(f"MITgcm has no whole pickup since iteration {span.first}, and starts there again", file=sys.stderr)
-        return
-    suffix = whole[iteration]
-    if suffix.startswith("ckpt"):
-        # Each start overwrites ckptA first, even if that is the only whole pickup.
-        suffix = f"{iteration:010}"
-        copy_pickup(whole[iteration], suffix)
+def check_first_pickup(namelist: str, job_start: float, whole_suffixes: set[str]) -> None:
+    """A run never comes back to the number that it began with. But it may have overwritten a pickup that `pickupSuff` names."""
+    suffix = (value(namelist, "pickupSuff") or "").strip("'\" ")
+    times = [file.stat().st_mtime for file in files_of(suffix) if file.exists()]
+    if suffix and suffix not in whole_suffixes and not (times and max(times) < job_start):
+        fail(
+            f"the run began from the pickup {suffix}, which has been overwritten or is not in this folder, "
+            "and no later one is known to be whole. Start runs from a copy that has its iteration's number as its suffix"
+        )
+
+
+def going_on(namelist: str, span: Span, iteration: int, suffix: str) -> str:
     values: dict[str, object] = {
         "nIter0": iteration,
         "nTimeSteps": span.last - iteration if number(namelist, "nTimeSteps") else None,
@@ -182,8 +249,42 @@ def main() -> None:
         "baseTime": span.base_time or None,
         "pickupSuff": suffix if number(namelist, "rwSuffixType") else None,
     }
-    replace(DATA, with_values(namelist, values).encode("latin-1"))
-    print(f"MITgcm goes on from iteration {iteration}", file=sys.stderr)
+    return with_values(namelist, values)
+
+
+def main() -> None:
+    if not DATA.exists():
+        fail(f"{Path.cwd()} has no file `data`; start the job in the model's directory")
+    if "SHOAL_JOB_START" not in os.environ:
+        fail("SHOAL_JOB_START is not set, so this job's pickups cannot be told from older ones; use this release's job.sbatch")
+    job_start = float(os.environ["SHOAL_JOB_START"])
+    namelist = DATA.read_text(encoding="latin-1")
+    span = read_span(namelist)
+    pickups = find_pickups(job_start)
+    packages = max((len(pickup.packages) for pickup in pickups), default=0)
+    iterations = {pickup.suffix: whole_iteration(pickup, packages) or 0 for pickup in pickups}
+    # The last steps are taken again even if they were saved, so that the run ends as it would have.
+    later = [it for it in pickups if span.first < iterations[it.suffix] < span.last]
+    whole = {iterations[it.suffix]: it.suffix for it in later if all_ranks_have_written(it, namelist, job_start)}
+    if not whole:
+        chosen_before = {it for it in iterations if iterations[it] == span.first > 0 and not it.startswith("ckpt")}
+        check_first_pickup(namelist, job_start, chosen_before)
+    attic = put_logs_away()
+    if whole:
+        iteration, written_as = max(whole.items())
+        files = files_of(written_as, job_start)
+        # Each start overwrites ckptA first, even if that is the only whole pickup.
+        suffix = f"{iteration:010}" if written_as.startswith("ckpt") else written_as
+        # The model would prefer an older run's global file to this one's tiles.
+        for older in set(files_of(suffix)) - set(files):
+            older.rename(attic / older.name)
+        if suffix != written_as:
+            copy_pickup(files, written_as, suffix)
+        namelist = going_on(namelist, span, iteration, suffix)
+        print(f"MITgcm goes on from iteration {iteration}", file=sys.stderr)
+    else:
+        print(f"MITgcm has no whole pickup since iteration {span.first}, and starts there again", file=sys.stderr)
+    replace(DATA, lambda draft: draft.write_text(namelist, encoding="latin-1"))
 
 
 if __name__ == "__main__":

@@ -48,6 +48,13 @@ end_earlier_run() {
 
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
+# A hook tells this job's restart files from older ones by the job's first start, which Slurm forgets at a requeue.
+if [ -n "$SHOAL_BEFORE_RESTART" ] && [ "$SHOAL_JOIN" != on ]; then
+    record=shoal-$SLURM_JOB_ID.start
+    [ "${SLURM_RESTART_COUNT:-0}" != 0 ] && [ -s "$record" ] || { date +%s.%3N > "$record" && sync "$record"; } || exit
+    SHOAL_JOB_START=$(cat "$record") || exit
+    export SHOAL_JOB_START
+fi
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ "$SHOAL_RESUME" = on ] || [ "$SHOAL_RESUME" = finished ] || export SHOAL_RESUME=own
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || end_earlier_run
@@ -63,14 +70,17 @@ watcher='trap "" HUP INT QUIT USR1 USR2 ALRM XCPU $(seq 34 64)
 trap "has_term=1" TERM
 until [ "$is_ending" ]; do
     sleep 10 & wait
-    [ "$has_term" ] && running=$(squeue --noheader --jobs="$SLURM_JOB_ID" --states=running) && [ -z "$running" ] && is_ending=1
-    sinfo --noheader --nodes="$1" --states=down --format=%N | grep -q . && exec scontrol requeue "$SLURM_JOB_ID"
+    [ "$has_term" ] && running=$(squeue --noheader --jobs="$2" --states=running) && [ -z "$running" ] && is_ending=1
+    sinfo --noheader --nodes="$1" --states=down --format=%N | grep -q . && exec scontrol requeue "$2"
 done'
+# One member of an array has the array's own id, which Slurm takes for all of them.
+job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+job=${job:-$SLURM_JOB_ID}
 watchers=$((SLURM_JOB_NUM_NODES < 3 ? SLURM_JOB_NUM_NODES : 3))
 watch() {
     [ "$watch" ] && kill -0 "$watch" 2> /dev/null && return
     srun --export=ALL --mpi=none --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=$watchers --ntasks=$watchers --ntasks-per-node=1 \
-        sh -c "$watcher" watcher "$SLURMD_NODENAME" > /dev/null 2>&1 &
+        sh -c "$watcher" watcher "$SLURMD_NODENAME" "$job" > /dev/null 2>&1 &
     watch=$!
 }
 watch=

@@ -27,11 +27,20 @@ mod scripts;
 #[path = "../../crates/shoal/src/init/transport.rs"]
 #[expect(dead_code, reason = "only the choice is made from records")]
 mod transport;
+#[path = "../../crates/shoal/src/init/variables.rs"]
+mod variables;
 
 /// In place of the library's, which needs its build script.
 mod terms {
     pub fn leave_to_reporter() -> ! {
         unreachable!("no transport is opened")
+    }
+}
+
+/// No fingerprint is taken here.
+mod link {
+    pub fn is_keeper() -> bool {
+        false
     }
 }
 

@@ -1,6 +1,6 @@
 # A sender's pause puts off the error of a link that damages its frames
 
-**Open.** A mend was made and undone. All figures are simulated.
+**Open for a lone link.** Where the sender's whole node passes no data, [its agent now counts the pause](../stalled-machines.md), and the test in soak.rs passes. A mend in the channels was made and undone. All figures are simulated.
 
 **How it showed.** In seed 2000000032318 a rank is paused for 4.7 s, and from the same instant all its frames are damaged. Its peer had the error after 12.2 s.
 The seed had been [put down to the oracle](failing-seeds.md), on the ground that a paused process sends nothing. But a frame was on the wire, and was damaged 33 us into the pause.
@@ -37,5 +37,5 @@ The alarms in resets [have since been traced](storms-of-resets.md).
 No such rule can be right in every run. A long frame's checksum comes at its end, so if its sender is paused midway, the damage is first seen after the waking.
 Both ends then see just what they would if the damage had begun at the waking, and that run is promised 7.5 s of repairs. A false error is worse than a late one, so the rule was undone.
 
-**Test.** `damage_is_an_error_in_time_though_its_sender_pauses` in [soak.rs](../../crates/sim/tests/sim/failures/soak.rs) has the seed, and is expected to fail. So are two tests of the real channels in [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs).
+**Test.** `damage_is_an_error_in_time_though_its_sender_pauses` in [soak.rs](../../crates/sim/tests/sim/failures/soak.rs) has the seed. Two tests of the real channels are expected to fail, in [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs).
 Four more there hold that damage which ends in time is repaired, whatever pause came before it. The two whose names begin with `nor_if` fail under the rule.

@@ -57,6 +57,7 @@ program kinds
     call check(all(steps == [0.1, 0.2]), 'a derived datatype of default reals')
   case ('narrow')
     call MPI_Bcast(narrow, 2, MPI_REAL, 0, world, error)
+    call check(all(narrow == [1, 2]), 'reals of kind 4 as MPI_REAL')
   case ('narrow_pair')
     call MPI_Type_contiguous(2, MPI_REAL, pair, error)
     call MPI_Type_commit(pair, error)

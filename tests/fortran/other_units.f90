@@ -19,6 +19,8 @@ module series
 contains
   subroutine model() bind(c)
     integer :: unit
+    integer, target, save :: step
+    call MPIX_Checkpoint_protect('step', step, 1, MPI_INTEGER)
     open (newunit=unit, file='series', access='stream', form='formatted')
     open (1000000, file='.//far')
     write (unit, '(a)') 'from Fortran'

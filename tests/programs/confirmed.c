@@ -1,7 +1,9 @@
 /* Commits and confirms every 10 steps. In the environment:
  *   ENDING  what happens at step 35: "idle" says "ready" and takes steps for ever, with no commit, and each rank
  *           gives its own and its keeper's process id; "return" ends the loop;
- *           "sync" has the last commit written, and then idles; "abort" aborts
+ *           "sync" has the last commit written, and then idles; "abort" aborts;
+ *           "wait" says "ready", goes on once there is a file `onward`, and idles at step 40;
+ *           "signal" has its keeper asked to end, syncs with no look at the result, and ends the loop
  */
 #include "check.h"
 
@@ -26,13 +28,19 @@ static int model(void *unused) {
         if (step % 10 == 0)
             MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         MPI_Barrier(WORLD);
+        if (step == 40 && ends_by("wait"))
+            for (puts("has waited at step 40"); true;)
+                pause();
         if (step != 35)
             continue;
-        if (ends_by("return"))
+        if (ends_by("signal"))
+            kill(getppid(), SIGTERM), MPIX_Checkpoint_sync();
+        if (ends_by("return") || ends_by("signal"))
             break;
         if (ends_by("abort") && rank == 1)
             MPI_Abort(WORLD, 9);
         if (ends_by("sync")) {
+            puts("syncing");
             int code = MPIX_Checkpoint_sync();
             CHECK(code == MPI_SUCCESS, "the class is %s", class_of(code) == MPI_ERR_IO ? "MPI_ERR_IO" : "another");
             MPI_Barrier(WORLD);
@@ -41,7 +49,9 @@ static int model(void *unused) {
             printf("idling: %d %d %d.\n", rank, getpid(), getppid()), fflush(stdout);
         if (rank == 0 && getenv("ENDING"))
             puts("ready"), fflush(stdout);
-        while (getenv("ENDING"))
+        while (ends_by("wait") && access("onward", F_OK) != 0)
+            usleep(1000);
+        while (getenv("ENDING") && !ends_by("wait"))
             usleep(1000), MPI_Barrier(WORLD);
     }
     return MPI_SUCCESS;

@@ -10,7 +10,7 @@
  *   clears     all ranks remove whatever `out` has. The loop adds its lines by MPI's own calls
  *   deletes, resizes, reopens   rank 0 empties it by MPI's own calls, or removes it, and writes a header by MPI
  *   shares, slices   the ranks write `out/grid` together, in turn or each at its own place
- *   claims     rank 0 makes the folder and the file by calls that fail if they are there
+ *   claims     rank 0 makes the file by a call that fails if it is there
  *   runs       rank 0 runs the script `command`, which makes it anew with a header
  *   derives    it makes `input` from INPUT and reads that back, in its set-up and in the loop
  *
@@ -19,6 +19,7 @@
  */
 #include "check.h"
 #include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <glob.h>
 #include <signal.h>
@@ -89,7 +90,7 @@ static bool remove_one(void) {
     DIR *folder = opendir("out");
     struct dirent *entry = NULL;
     while (folder && (entry = readdir(folder)) && entry->d_name[0] == '.') {}
-    if (entry) CHECK(!unlinkat(dirfd(folder), entry->d_name, 0), "%m");
+    if (entry) CHECK(!unlinkat(dirfd(folder), entry->d_name, 0) || errno == ENOENT, "%m");
     if (folder) closedir(folder);
     return entry;
 }
@@ -125,7 +126,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &rank), MPI_Comm_size(WORLD, &size);
     if (!does("claims")) mkdir("out", 0700);
     if (rank == 0 && does("claims")) {
-        FILE *file = mkdir("out", 0700) ? NULL : fopen(SERIES, "wx");
+        FILE *file = mkdir("out", 0700) && errno != EEXIST ? NULL : fopen(SERIES, "wx");
         CHECK(file && fputs("head\n", file) >= 0 && !fclose(file), "%m");
         CHECK(mkdir("out", 0700) && !fopen(SERIES, "wx"), "made twice");
     }

@@ -1,8 +1,11 @@
-"""Writes a header to `series` before it imports anything of MPI's, and keeps the file. Rank 1 crashes once."""
+"""Writes a header to `series`, and keeps the file. With LATE it does so before it has a keeper. Rank 1 crashes once."""
 
 import os
 import signal
 import sys
+
+if "LATE" not in os.environ:
+    import shoal_checkpoint
 
 series = open("series", "w")  # noqa: SIM115
 series.write("head\n")

@@ -52,7 +52,22 @@ static void other_type(void) {
     CHECK(class_of(MPIX_Exact_sum(&term, 1, MPI_FLOAT, &sum, own)) == MPI_ERR_TYPE, "a float was taken");
 }
 
+/* Rank 0 wants an exact sum, and the others a sum of about as many integers as that takes. */
+static void mismatched(void) {
+    for (int count = 64; count < 80; count++) {
+        int64_t bins[80] = {0};
+        double term = 1, sum;
+        MPI_Comm comm;
+        MPI_Comm_dup(WORLD, &comm);
+        MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+        int code = rank == 0 ? MPIX_Exact_sum(&term, 1, MPI_DOUBLE, &sum, comm)
+                             : MPI_Allreduce(MPI_IN_PLACE, bins, count, MPI_INT64_T, MPI_SUM, comm);
+        CHECK(code != MPI_SUCCESS, "it matched a sum of %d integers", count);
+        MPI_Comm_free(&comm);
+    }
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(lines), CASE(other_type)};
+    const Case cases[] = {CASE(lines), CASE(other_type), CASE(mismatched)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

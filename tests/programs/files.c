@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/stat.h>
@@ -102,6 +103,9 @@ static void mistakes(void) {
     EXPECT(MPI_ERR_NOT_SAME, MPI_File_open(WORLD, "tide", errs ? MPI_MODE_RDONLY : NEW, MPI_INFO_NULL, &other));
     EXPECT(MPI_ERR_NOT_SAME, MPI_File_open(WORLD, errs ? "ebb" : "tide", NEW, MPI_INFO_NULL, &other));
     EXPECT(MPI_ERR_NO_SUCH_FILE, MPI_File_open(WORLD, errs ? "none" : "tide", NEW, MPI_INFO_NULL, &other));
+    errno = 0;
+    EXPECT(MPI_ERR_NO_SUCH_FILE, MPI_File_open(WORLD, "none", MPI_MODE_RDONLY, MPI_INFO_NULL, &other));
+    CHECK(errno == ENOENT, "NetCDF would report %s", strerror(errno));
     EXPECT(MPI_ERR_BAD_FILE, MPI_File_open(WORLD, ".", MPI_MODE_RDONLY, MPI_INFO_NULL, &other));
     EXPECT(MPI_ERR_TYPE, MPI_File_set_view(file, 0, MPI_INT, errs ? MPI_SHORT : MPI_INT, "native", MPI_INFO_NULL));
     EXPECT(MPI_ERR_ARG, MPI_File_write_at_all(file, errs ? -1 : 0, numbers, 1, MPI_INT, IGNORE));

@@ -17,9 +17,9 @@
 enum { CELLS = 64, STEPS = 30, INTERVAL = 5 };
 
 static char **habits;
-static int rank, size, crash_at = -1, restarts, loses_keeper;
+static int rank, size, crash_at = -1, restarts, commits, floods, loses_keeper;
 static double levels[2][CELLS + 1], *height = levels[0], *later = levels[1], speed[CELLS];
-static double push, soil, total, seconds, timers[20];
+static double push, soil, total, seconds, timers[20], many_timers[1024], share = 1, edged[CELLS + 1], series[1024];
 typedef struct {
     long rainfall;
     int step;
@@ -84,12 +84,25 @@ static void protect(void) {
     MPIX_Checkpoint_protect("order", &order, 1, MPI_LONG);
     MPIX_Checkpoint_protect("restarts", &restarts, 1, MPI_INT);
     MPIX_Checkpoint_protect("buoys", buoys, sizeof buoys, MPI_BYTE);
+    if (has("many_timers"))
+        MPIX_Checkpoint_protect("many_timers", many_timers, 1024, MPI_DOUBLE);
+    if (has("halves_once"))
+        MPIX_Checkpoint_protect("share", &share, 1, MPI_DOUBLE);
+    if (has("fills_edge") || has("clears"))
+        MPIX_Checkpoint_protect("edged", edged, CELLS + 1, MPI_DOUBLE);
+    if (has("wipes_series") || has("wipes_count")) {
+        MPIX_Checkpoint_protect("series", series, 1024, MPI_DOUBLE);
+        MPIX_Checkpoint_protect("floods", &floods, 1, MPI_INT);
+    }
+    if (has("counts_commits"))
+        MPIX_Checkpoint_protect("commits", &commits, 1, MPI_INT);
     MPIX_Checkpoint_protect("mapped", mapped, mapped != NULL, MPI_LONG);
 }
 
 static void commit(void) {
     if (has("names_again"))
         protect();
+    commits++;
     MPIX_Checkpoint_commit();
     if (MPIX_Checkpoint_wait() == MPI_SUCCESS && rank == 0)
         append("published", step);
@@ -105,6 +118,8 @@ static void vary(void) {
         seconds += MPI_Wtime();
     if (has("timers"))
         timers[3] += MPI_Wtime();
+    if (has("many_timers"))
+        many_timers[step] += MPI_Wtime();
     if (has("coarse_timer") && step % 2)
         clock_s = time(NULL);
     if (has("padding"))
@@ -146,6 +161,20 @@ static void advance(FILE *forcing) {
     if (has("monitors") && steps_here++ % 3 == 0)
         MPI_Barrier(WORLD);
     soil += has("monitors");
+    /* It is the step's own call, at another place in the step. */
+    static int steps_seen;
+    if (has("monitors_alike") && steps_seen++ % 3 == 0)
+        MPI_Allreduce(MPI_IN_PLACE, &(long){0}, 1, MPI_LONG, MPI_SUM, WORLD);
+    soil += has("monitors_alike");
+    if (has("monitors_alike"))
+        MPI_Allreduce(MPI_IN_PLACE, &(long){0}, 1, MPI_LONG, MPI_MAX, WORLD);
+    static bool has_halved;
+    if (has("halves_once") && !has_halved)
+        share /= 2, has_halved = true;
+    for (int i = 0; has("fills_edge") && i < CELLS; i++)
+        edged[i] += 1 + i;
+    edged[0] += has("clears") && step == 2;
+    series[step] = 1, floods += step == 2;
     fill_halo();
     for (int i = 0; i < CELLS; i++)
         speed[i] -= 0.3 * (height[i + 1] - height[i]) + push;
@@ -204,11 +233,20 @@ static int model(void *context) {
         mapped = mmap(NULL, sizeof *mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     protect();
     restarts += has("counts_restarts") && step > 0;
+    /* No step reads or writes this cell. */
+    if (has("fills_edge"))
+        edged[CELLS] = edged[0];
+    if (has("clears"))
+        memset(edged, 0, sizeof edged);
+    if (has("wipes_series"))
+        memset(series, 0, sizeof series);
+    if (has("wipes_count"))
+        floods = 0;
     if (has("counts_first"))
         fill_halo();
     FILE *forcing = has("forgets_position") ? fopen("forcing", "r") : NULL;
     MPI_Request transpose = MPI_REQUEST_NULL;
-    int outgoing[size], incoming[size], crash_is_past = step > 0;
+    int outgoing[size], incoming[size], crash_is_past = step > 0, steps_here = 0;
     memset(outgoing, 0, sizeof outgoing);
     for (double committed_at = MPI_Wtime(); step < STEPS;) {
         if (has("commits_first") && step % INTERVAL == 0)
@@ -236,6 +274,13 @@ static int model(void *context) {
                 send_order(step / INTERVAL);
             MPI_Wait(&transpose, MPI_STATUS_IGNORE);
         }
+        /* As a clock would, it has a fresh pass commit at other steps than the first did. */
+        if (has("commits_when_fresh"))
+            is_due = step < STEPS && (step % INTERVAL == 0 || (crash_is_past && steps_here++ == 0));
+        if (is_due && has("crashes_late") && rank == 1 && step == 20 && !crash_is_past)
+            usleep(200000), raise(SIGKILL);
+        if (has("always_crashes") && rank == 1 && step == 18)
+            raise(SIGSEGV);
         if (is_due)
             commit(), committed_at = MPI_Wtime();
         if (getenv("STOP") && step == atoi(getenv("STOP")))

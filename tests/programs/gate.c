@@ -4,6 +4,8 @@
  *   by_hand   the same without the loop: rank 0 counts, from the moment that its shrink has returned
  *   calm      every rank sleeps through several leases, and cancels a thread
  *   steps     all ranks step for 4 s of their own
+ *
+ * With HELPERS set, the scribbler has a command and the threads of a timer write too.
  */
 #include <fcntl.h>
 #include <mpi.h>
@@ -16,6 +18,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/time.h>
+#include <time.h>
 #include <unistd.h>
 
 static int scribbles;
@@ -47,12 +50,27 @@ static void *write_with_signals_blocked(void *ms) {
     return write_for_ms(ms);
 }
 
+static void write_on_time(union sigval unused) {
+    (void)unused;
+    write_one(0);
+}
+
+static void start_helpers(void) {
+    timer_t timer;
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_notify_function = write_on_time};
+    require(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+    require(timer_settime(timer, 0, &(struct itimerspec){{0, 10000000}, {0, 10000000}}, NULL) == 0);
+    require(popen("while printf x >> scribbles; do sleep 0.01; done &", "r"));
+}
+
 /* Whenever the rank is paused, a few of its threads are only milliseconds old. */
 static void scribble(void) {
     FILE *note = fopen("scribbler", "w");
     require(note && fprintf(note, "%d\n", getpid()) > 0 && fclose(note) == 0);
     scribbles = open("scribbles", O_CREAT | O_WRONLY | O_APPEND, 0600);
     start(write_for_ms, 1000000), start(write_with_signals_blocked, 1000000);
+    if (getenv("HELPERS"))
+        start_helpers();
     signal(SIGALRM, write_one);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 10000}, {0, 10000}}, NULL);
     for (;; usleep(10000))

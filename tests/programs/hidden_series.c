@@ -1,14 +1,15 @@
 /* Rank 0 writes a line to the file `series` in each step, and the first rank 0 crashes just after its second commit.
- * The lines go through a pipe, or through the Fortran library and routine that the arguments name. */
+ * The lines go through descriptor 3, or with one argument to a child, or through the Fortran library and routine that two name. */
 #include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 
 static FILE *filter;
+static int has_child;
 
 static void record_by_pipe(const int *step) {
-    filter = filter ? filter : popen("flock series cat >> series", "w");
+    filter = filter ? filter : has_child ? popen("cat >> series", "w") : fdopen(3, "w");
     fprintf(filter, "%d\n", *step);
 }
 
@@ -33,8 +34,9 @@ static int model(void *step_address) {
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
-    if (argc > 1)
+    has_child = argc == 2;
+    if (argc > 2)
         *(void **)&record = dlsym(dlopen(argv[1], RTLD_NOW | RTLD_LOCAL), argv[2]);
     MPIX_Run_resilient(model, &(int){0});
-    return (filter && pclose(filter)) || MPI_Finalize();
+    return MPI_Finalize();
 }

@@ -4,7 +4,8 @@
  *     left_out FAULT VICTIMS ACT
  *
  * FAULT is `pause`, which the program does itself so that it works under any launcher; `cut`, for which the launcher
- * cuts the victims off and heals them at HEAL_S, or never; or `pause_only`, after which nobody shrinks. */
+ * cuts the victims off and heals them at HEAL_S, or never; or `pause_only`, after which nobody shrinks.
+ * The ACT `gated` is for victims that their gate holds, and never comes about. */
 #include "check.h"
 
 #include <signal.h>
@@ -109,7 +110,7 @@ static bool is_any_alive(const pid_t *victims, int count) {
     return false;
 }
 
-static void survive(const char *fault, const pid_t *victims, int count) {
+static void survive(const char *fault, const pid_t *victims, int count, bool are_held) {
     int one = 1, sum, left, is_awaited = 1;
     MPI_Comm rest;
     MPI_Request request;
@@ -122,12 +123,14 @@ static void survive(const char *fault, const pid_t *victims, int count) {
     if (rank == 0) {
         if (!strcmp(fault, "cut"))
             sleep_until(after_init + HEAL_S + 0.5);
-        wake(victims, count);
+        if (!are_held)
+            wake(victims, count);
     }
     /* Until the victims have ended, and for as long again as a launcher takes to act on that. */
     for (int steps_after = 0; steps_after < 150; steps_after += !is_awaited) {
         usleep(POLL_US);
-        is_awaited = is_any_alive(victims, count);
+        /* One that is never healed cannot know that it is to end. */
+        is_awaited = is_any_alive(victims, count) && (!are_held || now() < after_init + HEAL_S + 3);
         CHECK(MPI_Allreduce(MPI_IN_PLACE, &is_awaited, 1, MPI_INT, MPI_LOR, rest) == MPI_SUCCESS, "a step failed");
     }
     CHECK(MPI_Finalize() == MPI_SUCCESS, "finalize failed");
@@ -169,6 +172,6 @@ int main(int argc, char **argv) {
     else if (!strcmp(fault, "pause_only"))
         compute_through_pause(processes + first_victim, count);
     else
-        survive(fault, processes + first_victim, count);
+        survive(fault, processes + first_victim, count, !strcmp(fault, "cut") && !strcmp(argv[3], "gated"));
     return 0;
 }

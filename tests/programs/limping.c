@@ -2,9 +2,12 @@
  * Each rank says where it is whenever it starts. At the end each computes all steps again by itself, and compares.
  *
  *   state=BYTES    how much more it protects
+ *   interval=STEPS a commit comes after so many
  *   forecast=yes   steps take 20 ms and an alltoall, a commit comes after every 250th, and rank 0 prints the time of each
  *   strange=NODE   on that node it computes other bits
  *   forgets=yes    each step needs a count that is not protected
+ *   settings=FILE  the set-up opens that file
+ *   reads=yes      each step of rank 0 reads a line of standard input
  *   hostile=NODE   on that node it aborts
  *   shifts=STEPS   one node in turn has three times the work, for so many steps in twice as many
  * A step takes three times as long on a node for which the file `slow-NODE` exists. */
@@ -61,6 +64,8 @@ static int model(void *context) {
     (void)context;
     long step = 0, cells = atol(option("state=")) / 8 + 1;
     uint64_t own = rank + 1, *field = calloc(cells, 8), total = 0;
+    if (*option("settings="))
+        fclose(fopen(option("settings="), "r"));
     MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
     MPIX_Checkpoint_protect("own", &own, 1, MPI_UINT64_T);
     MPIX_Checkpoint_protect("field", field, cells, MPI_UINT64_T);
@@ -68,6 +73,8 @@ static int model(void *context) {
     long steps_here = 0;
     struct timespec now;
     char *blocks = *option("forecast=") ? calloc(2 * size, BLOCK_BYTES) : NULL;
+    if (*option("interval="))
+        interval = atoi(option("interval="));
     if (blocks)
         interval = 250, step_us = 20000;
     if (!strcmp(node, option("hostile=")))
@@ -75,6 +82,8 @@ static int model(void *context) {
     for (int stop = 0, commits = 0; !stop;) {
         uint64_t left, sum;
         compute(step);
+        if (*option("reads=") && rank == 0 && !fgets((char[80]){0}, 80, stdin))
+            return MPI_ERR_IO;
         MPI_Sendrecv(&own, 1, MPI_UINT64_T, (rank + 1) % size, 0, &left, 1, MPI_UINT64_T, (rank + size - 1) % size, 0, WORLD,
                      MPI_STATUS_IGNORE);
         MPI_Allreduce(&own, &sum, 1, MPI_UINT64_T, MPI_SUM, WORLD);

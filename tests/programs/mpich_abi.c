@@ -1,5 +1,6 @@
 /* Compiled with MPICH's own mpi.h: what differs between its ABI and the standard one, beyond what the other programs show. */
 #include "check.h"
+#include <setjmp.h>
 #include <signal.h>
 
 /* Shoal's handles run through all generations, some of which look like MPICH's predefined handles. */
@@ -112,7 +113,47 @@ static void recovery(void) {
     CHECK(members == --size, "%d members", members);
 }
 
+static jmp_buf after_error;
+
+static void jump(MPI_Comm *comm, int *code, ...) { longjmp(after_error, 1); }
+
+/* The second message is too long for its receive. */
+static void jumping_handler(void) {
+    static MPI_Request requests[2];
+    static MPI_Status statuses[2];
+    static int words[4];
+    MPI_Errhandler handler;
+    MPI_Comm_create_errhandler(jump, &handler);
+    MPI_Comm_set_errhandler(WORLD, handler);
+    for (int tag = 0; tag < 2; tag++) {
+        MPI_Irecv(&words[tag], 1, MPI_INT, rank, tag, WORLD, &requests[tag]);
+        MPI_Send(&words[2], 1 + tag, MPI_INT, rank, tag, WORLD);
+    }
+    if (!setjmp(after_error)) {
+        MPI_Waitall(2, requests, statuses);
+        CHECK(false, "the handler was not called");
+    }
+    CHECK(class_of(statuses[1].MPI_ERROR) == MPI_ERR_TRUNCATE && statuses[1].MPI_TAG == 1, "the status is stale");
+    CHECK(requests[0] == MPI_REQUEST_NULL && requests[1] == MPI_REQUEST_NULL, "a request is stale");
+}
+
+static void add_one(void *in, void *inout, int *count, MPI_Datatype *datatype) { *(int *)inout += *(int *)in; }
+
+/* The first of these are never called. Fortran's internal procedures have as many addresses. */
+static void many_operations(void) {
+    MPI_Op operation;
+    for (int offset = 2000; offset >= 0; offset--) {
+        MPI_Op_create((MPI_User_function *)((char *)add_one + offset), 1, &operation);
+        if (offset > 0)
+            MPI_Op_free(&operation);
+    }
+    int sum = 1;
+    MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, operation, WORLD);
+    CHECK(sum == size, "the sum is %d", sum);
+}
+
 int main(int argc, char **argv) {
-    static const Case cases[] = {CASE(many_handles), CASE(constants), CASE(buffered), CASE(tools), CASE(recovery)};
+    static const Case cases[] = {CASE(many_handles), CASE(constants), CASE(buffered), CASE(tools), CASE(recovery),
+                                 CASE(jumping_handler), CASE(many_operations)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -40,7 +40,8 @@ static int pass(void *way) {
         kill(keepers[0], SIGKILL);
         kill(keepers[2], SIGKILL);
     } else if (strcmp(way, "silence") == 0) {
-        sprintf(command, "set -- -%d -%d; kill -STOP $@; (sleep 13; kill -CONT $@) &", keepers[0], keepers[2]);
+        /* Whoever reads the pipe $STOPPED wakes them. A command of this rank's would die with its keeper. */
+        sprintf(command, "set -- -%d -%d; kill -STOP $@; echo $@ > $STOPPED", keepers[0], keepers[2]);
         CHECK(system(command) == 0, "could not stop the others");
     }
     kill(getppid(), SIGKILL);

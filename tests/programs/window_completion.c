@@ -467,6 +467,14 @@ static void test_after_a_barrier(void) {
     MPI_Win_free(&window);
 }
 
+/* Each holds the lock for long enough that the others ask for it at their slowest, and leaves at once. */
+static void holders_finalize(void) {
+    allocate(8);
+    CHECK(!MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window), "the last holder had unlocked");
+    usleep(400000 + 7001 * rank);
+    MPI_Win_unlock(0, window);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(stores_after_being_left_out), CASE(store_beside_a_long_put),
                           CASE(strided_get_over_two_attachments), CASE(swap_of_an_f90_integer),
@@ -476,7 +484,7 @@ int main(int argc, char **argv) {
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
                           CASE(test_after_a_barrier), CASE(forks_without_descriptors),
                           CASE(window_under_a_mutex_that_fork_takes), CASE(forks_of_a_stranger),
-                          CASE(stores_of_a_strangers_orphan),
+                          CASE(stores_of_a_strangers_orphan), CASE(holders_finalize),
                           CASE(paused_second_reader), CASE(paused_later_holder), CASE(put_of_structs_takes_no_memory)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

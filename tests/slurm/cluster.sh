@@ -4,6 +4,7 @@
 #
 # The daemons have their own network, process ids, /run and /dev/shm. So they need no root, cannot meet
 # a real Slurm, and are gone when this script ends, however it ends.
+# TRACKER may name another tracker of processes than linuxproc. Slurm's default, cgroup, takes root and the freezer of cgroups v1.
 # shellcheck disable=SC2317,SC2329 # The conditions are called through `eventually`.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
@@ -45,6 +46,12 @@ isolate() {
     done
     user="--user --map-current-user --keep-caps"
     [ "$(id -u)" != 0 ] || user=
+    if [ "${TRACKER-}" = cgroup ]; then
+        GROUP=$(mktemp -d /sys/fs/cgroup/freezer/shoal-XXXXXX)
+        trap 'eventually find "$GROUP" -depth -type d -exec rmdir {} + 2> /dev/null' EXIT
+        GROUP=$GROUP unshare --net --uts --pid --mount-proc --fork --kill-child "$0" "$@"
+        exit
+    fi
     # shellcheck disable=SC2086 # There are several options, or none.
     exec unshare $user --net --uts --pid --mount-proc --fork --kill-child "$0" "$@"
 }
@@ -62,6 +69,12 @@ furnish() {
     export SLURM_CONF=/run/slurm/slurm.conf TMPDIR=/run/tmp SHOAL_CHECKPOINT_DIR=/run/checkpoints
     mkdir -p /run/slurm/state $TMPDIR
     { cat "$(dirname "$0")/slurm.conf"; echo "SlurmUser=$(id -un)"; echo "SlurmdUser=$(id -un)"; } > $SLURM_CONF
+    sed -i "s/linuxproc/${TRACKER-linuxproc}/" $SLURM_CONF
+    if [ "${TRACKER-}" = cgroup ]; then
+        mkdir -p /run/groups/freezer
+        mount --bind "$GROUP" /run/groups/freezer
+        printf 'CgroupPlugin=cgroup/v1\nCgroupMountpoint=/run/groups\n' > /run/slurm/cgroup.conf
+    fi
 }
 
 start() {

@@ -73,6 +73,21 @@ fn the_promises_hold_on_libfabric() {
 }
 
 #[test]
+fn seeded_models_leave_the_same_files_with_faults_as_with_no_loop() {
+    passes(16, "python3 tests/set_ups/differ.py 0..39");
+}
+
+#[test]
+fn the_files_outlive_the_loss_of_every_process_at_a_call_on_the_store() {
+    passes(16, "python3 tests/set_ups/differ.py --store all 1..20");
+}
+
+#[test]
+fn the_comparison_of_seeded_models_objects_to_doubled_records() {
+    passes(4, "python3 tests/set_ups/differ.py --add doubles 0 | grep \"'WRONG': 1\"");
+}
+
+#[test]
 fn faults_of_the_kernels_network_are_reported_in_time() {
     passes(2, "python3 tests/network/test_faults.py Faults Rig");
 }

@@ -40,6 +40,7 @@ check_netcdf() {
     done
     check_commit pnetcdf.c "-I$prefix/include -L$prefix/lib -lpnetcdf" parallel 'parallel idle'
     check_commit netcdf.c '-DPARALLEL -Iinclude -Lliblib/.libs -lnetcdf' parallel,classic parallel,netcdf4 parallel,netcdf4,defining
+    (cd committed && shoal run --layout 3x1 -- ../records parallel,netcdf4,early 2>&1) | grep 'makes it and leaves it open'
 }
 
 # check_commit SOURCE FLAGS ARGUMENTS...: a model that never flushes its parallel file outlives a crash.

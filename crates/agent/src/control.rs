@@ -45,8 +45,19 @@ pub struct Report {
     /// The agreements that the rank has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
-    /// While the rank waits or is waited for: the node to which it has longest [found no path](shoal_wire::LinkHealth::longest_stall), and for how long.
-    pub stall: Option<(Node, Duration)>,
+    /// Set only while the rank waits or is waited for.
+    pub stall: Option<Stall>,
+}
+
+/// The link on which a rank has longest [found no path](shoal_wire::LinkHealth::longest_stall).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// The node at its other end.
+    pub node: Node,
+    /// For how long.
+    pub time: Duration,
+    /// Whether the rank's data does get through, but damaged. That of other ranks may not be.
+    pub is_damaged: bool,
 }
 
 /// How near a process is to its end.

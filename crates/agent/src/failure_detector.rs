@@ -15,14 +15,15 @@ use shoal_plan::Node;
 use shoal_wire::RangeSet;
 use shoal_wire::limits::SILENCE;
 
+use super::isolation::Isolation;
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LISTED_STALL, LONGEST_GAP, LULL, QUIET, RETRACTION,
-    RISING, SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, STALL_AND_SILENCE, SUCCESSION, SUSPICION, TICK, WAKING,
+    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LISTED_STALL, LONGEST_GAP, LULL, QUIET, RISING,
+    SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, STALL_AND_SILENCE, SUCCESSION, SUSPICION, TICK, WAKING,
     WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals, admission};
-use crate::control::{FailureLog, Phase, Report, digest, ring_neighbours};
+use crate::control::{FailureLog, Phase, Report, Stall, digest, ring_neighbours};
 
 #[derive(Serialize, Deserialize)]
 pub struct FailureDetector {
@@ -62,8 +63,7 @@ pub struct FailureDetector {
     pub answered_ping_at: Duration,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
-    /// Whether the node's heartbeats are to say that they are [void](Status::is_void).
-    is_retracting: bool,
+    pub isolation: Isolation,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ struct Beat {
     /// The clock when the beat was first seen, and for how long the node had run by then.
     seen_at: Duration,
     awake: Duration,
+    /// Whether the link on which the process was stuck has been seen to work since.
+    has_path: bool,
 }
 
 /// What follows from the failure log.
@@ -95,8 +97,6 @@ struct Heard {
     uncounted_ms: u64,
     /// Age that was left out at first, and counts now that the node has had time to be heard.
     made_up_ms: u64,
-    /// The latest gap between its heartbeats that may have been a suspension.
-    gap_ms: Option<(u64, u64)>,
     /// The heartbeat arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
     work: Work,
@@ -143,6 +143,11 @@ fn time_to_cross(job: &JobMap) -> Duration {
     GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2()
 }
 
+/// The shortest silence that gossip does not explain.
+fn lull(job: &JobMap) -> Duration {
+    SUSPICION.min(LULL + time_to_cross(job))
+}
+
 fn is_majority_of(electors: &RangeSet, job: &JobMap, nodes: &RangeSet) -> bool {
     2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
 }
@@ -171,7 +176,7 @@ impl FailureDetector {
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             gateway: None,
-            is_retracting: false,
+            isolation: Isolation::default(),
         }
     }
 
@@ -284,12 +289,15 @@ impl FailureDetector {
             if is_quiet {
                 quiet.push((local, silence));
             }
-            if let Some((node, stall)) = reports[local].stall.filter(|it| it.0 < job.nodes()) {
+            let own_stall =
+                reports[local].stall.filter(|it| it.node < job.nodes() && !self.beats[local].has_path);
+            let own_stall = own_stall.and_then(|Stall { node, time, .. }| {
                 // A stopped process no longer updates its report. The other node's silence is no news to anybody.
-                let total = stall + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
-                let is_news = self.status.stuck.contains(local) || stall >= self.silence(node, clock) + QUIET;
-                stalls.extend((stall >= LISTED_STALL && is_news).then_some((local, total)));
-            }
+                let total = time + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
+                let is_news = self.status.stuck.contains(local) || time >= self.silence(node, clock) + QUIET;
+                (time >= LISTED_STALL && is_news).then_some(total)
+            });
+            stalls.extend(own_stall.max(self.isolation.stuck_for).map(|time| (local, time)));
             if reports[local].phase == Phase::Working {
                 work = work.min(if is_quiet { Work::after(job, silence) } else { Work::GoesOn });
             } else if !job.spares.contains(process) || reports[local].is_recruited {
@@ -312,14 +320,14 @@ impl FailureDetector {
         let mut status = Status::new(own.counter, &quiet);
         if let Some(longest) = stalls.iter().map(|it| it.1).max() {
             status.stuck = stalls.iter().map(|it| it.0).collect();
-            status.stuck_at = own.counter.saturating_sub((millis(longest) / millis(TICK)) as u32);
+            status.stuck_at = i64::from(own.counter) - (millis(longest) / millis(TICK)).cast_signed();
         }
         if work != Work::Done {
             status.finalizing = finalizing.into_iter().collect();
         }
         status.recruits = self.failure_log.recruited.within(job.own()).len();
         status.gateway = self.gateway;
-        (status.is_watched, status.is_void) = (is_watched, self.is_retracting);
+        status.is_watched = is_watched;
         self.status.update(status, job.own().len());
         own.status = (!self.status.is_empty()).then(|| self.status.clone().into());
         own.version = own.status.as_ref().map_or(0, |status| status.version);
@@ -336,7 +344,7 @@ impl FailureDetector {
     ) -> Duration {
         let Vitals::BeatAt(beat) = vitals else { return Duration::ZERO };
         if self.beats[local].made_at != beat {
-            self.beats[local] = Beat { made_at: beat, seen_at: clock, awake: self.awake };
+            self.beats[local] = Beat { made_at: beat, seen_at: clock, awake: self.awake, has_path: false };
         }
         let silence = if beat.is_zero() { clock + self.suspended } else { now.saturating_sub(beat) };
         if self.woke_at.is_none_or(|then| clock >= then + RISING) {
@@ -390,15 +398,11 @@ impl FailureDetector {
         }
     }
 
-    /// Takes whether the node is [cut off](super::Agent::set_cut_off). It needs up to a second to find that out after a
-    /// suspension, and its heartbeats meanwhile would put off the others' errors by the whole pause.
-    pub fn note_reach(&mut self, is_cut_off: bool, clock: Duration) {
-        self.is_retracting = is_cut_off && self.woke_at.is_some_and(|then| clock < then + RETRACTION);
-    }
-
-    /// Whether this node's latest heartbeat takes back earlier ones.
-    pub fn has_retracted(&self) -> bool {
-        self.status.is_void
+    /// Takes how long ago data last passed on the link on which a process of this node is stuck. If it has stopped since,
+    /// it cannot say so itself.
+    pub fn note_pass(&mut self, local: usize, age: Duration, clock: Duration) {
+        let beat = &mut self.beats[local];
+        beat.has_path |= clock >= beat.seen_at + age.max(SHORTEST_PAUSE);
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {
@@ -465,7 +469,7 @@ impl FailureDetector {
     /// excuses only the nodes whose silence is young enough to be its doing, and cannot put an eviction off for ever.
     fn note_outage(&mut self, job: &JobMap, clock: Duration) {
         self.lulls.retain(|_, then| clock < *then + HEALING);
-        let unheard = self.silent_nodes(clock, SUSPICION.min(LULL + time_to_cross(job)));
+        let unheard = self.silent_nodes(clock, lull(job));
         let leaves_majority = |silent: &RangeSet| self.is_majority(job, &self.derived.living.without(silent));
         if leaves_majority(&unheard) {
             return;
@@ -530,9 +534,6 @@ impl FailureDetector {
             // A heartbeat that was made before the suspension still has that to answer for.
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
-            if at_ms >= heard.at_ms + millis(LONGEST_GAP) && heard.recent_gap_start(at_ms).is_none() {
-                heard.gap_ms = Some((heard.at_ms, at_ms));
-            }
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) = ((heartbeat.mark >> 2) as u32, heartbeat.work());
@@ -589,6 +590,12 @@ impl FailureDetector {
     pub fn true_age(&self, job: &JobMap, node: Node, clock: Duration) -> Duration {
         let age = self.silence(node, clock) + Duration::from_millis(self.heard[node].uncounted_ms);
         if node == job.node { age } else { age.max(clock - self.answered_ping_at) }
+    }
+
+    /// A node's silence, if that is longer than gossip takes. One that has never been heard may still be starting.
+    pub fn notable_silence(&self, job: &JobMap, node: Node, clock: Duration) -> Option<Duration> {
+        let silence = self.silence(node, clock);
+        (self.counter(node) > 0 && silence >= lull(job)).then_some(silence)
     }
 
     pub fn is_suspect(&self, node: Node, clock: Duration) -> bool {
@@ -655,8 +662,8 @@ impl FailureDetector {
         for (node, heard) in self.heard.iter().enumerate() {
             if let Some(status) =
                 heard.status.as_ref().filter(|it| it.version == heard.version && !it.stuck.is_empty())
-                && TICK * heard.counter.saturating_sub(status.stuck_at) + self.silence(node, clock)
-                    >= STALL_AND_SILENCE
+                && let Ok(ticks) = u32::try_from(i64::from(heard.counter).saturating_sub(status.stuck_at))
+                && TICK * ticks + self.silence(node, clock) >= STALL_AND_SILENCE
             {
                 let on = job.on(node);
                 overdue.add(&status.stuck.below(on.len()).map(|local| on.start + local).collect());
@@ -802,15 +809,6 @@ impl Heard {
         if self.status.as_ref().map_or(self.version == 0, |status| status.holds_for(self.version)) {
             self.confirmed = self.counter;
         }
-        if self.status.as_ref().is_some_and(|status| status.is_void && status.version == self.version) {
-            self.at_ms = self.recent_gap_start(self.at_ms).unwrap_or(self.at_ms);
-        }
-    }
-
-    /// When the latest gap began, if a heartbeat of this time can take back its end.
-    fn recent_gap_start(&self, at_ms: u64) -> Option<u64> {
-        let (start_ms, end_ms) = self.gap_ms?;
-        (at_ms < end_ms + millis(RETRACTION + SHORTEST_PAUSE)).then_some(start_ms)
     }
 }
 

@@ -446,6 +446,7 @@ impl Gossip {
         }
         let Context { job, clock, detector, .. } = context;
         detector.answered_ping_at = detector.answered_ping_at.max(pong.asked_at.min(*clock));
+        detector.isolation.note_answer(pong.asked_at.min(*clock), *clock);
         // Only the packet with the failure log can say that this node is still a member.
         if !pong.is_waking && !pong.is_ahead_of_failure_log {
             detector.reassure(pong.asked_at);

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | [`failure_detector`] | Who has failed, and for how long has each process been silent? |
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
+//! | [`isolation`] | Can this node exchange data with any other? |
 //! | [`gossip`] | How do heartbeats, the failure log and errors reach every node? |
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
@@ -25,6 +26,7 @@ mod failure_detector;
 mod fragments;
 mod gossip;
 mod held_news;
+mod isolation;
 mod lease;
 mod limits;
 mod packet;
@@ -51,6 +53,7 @@ use self::failure_detector::FailureDetector;
 use self::fragments::Assembly;
 use self::gossip::Gossip;
 use self::held_news::HeldNews;
+pub use self::isolation::Checks;
 pub use self::lease::Grant;
 use self::lease::LeftOut;
 pub use self::limits::{
@@ -124,7 +127,7 @@ pub struct Agent {
     applications: Applications,
     /// Whether any report is new since the last run.
     has_new_reports: bool,
-    is_cut_off: bool,
+    checks: Checks,
     awaits_leases: bool,
     datagrams: Vec<(Node, Packet)>,
     assembly: Assembly,
@@ -209,7 +212,7 @@ impl Agent {
             attendance: Attendance::default(),
             applications: Applications::default(),
             has_new_reports: false,
-            is_cut_off: false,
+            checks: Checks::Unknown,
             awaits_leases: false,
             datagrams: Vec::new(),
             assembly: Assembly::default(),
@@ -254,10 +257,27 @@ impl Agent {
         needs_tick
     }
 
-    /// Says whether the node can exchange data with no other. While that is so, the agent exchanges no heartbeats and
+    /// Says how the node's checks go. While they show that it is *cut off*, the agent exchanges no heartbeats and
     /// hears no agreement, so the node falls silent like any that is deaf. Errors and the failure log still pass.
-    pub fn set_cut_off(&mut self, is_cut_off: bool) {
-        self.is_cut_off = is_cut_off;
+    pub fn set_checks(&mut self, checks: Checks) {
+        self.checks = checks;
+    }
+
+    /// Takes how long ago data last passed between this node and each other, where that is known.
+    pub fn note_passes(&mut self, age_of_pass: impl Fn(Node) -> Option<Duration>) {
+        for (local, report) in self.reports.iter().enumerate() {
+            if let Some(age) = report.stall.filter(|it| !it.is_damaged).and_then(|it| age_of_pass(it.node)) {
+                self.state.detector.note_pass(local, age, self.state.clock);
+            }
+        }
+    }
+
+    /// For each node, its silence if that explains why data for it is stuck. A node that is cut off takes no heartbeats, so it cannot tell.
+    pub fn notable_silences(&self) -> impl Iterator<Item = Option<Duration>> {
+        let State { detector, clock, .. } = &self.state;
+        (0..self.job.nodes()).map(move |node| {
+            detector.notable_silence(&self.job, node, *clock).filter(|_| !detector.isolation.is_cut_off)
+        })
     }
 
     /// Takes the first node on the host of each node that has joined. A host's nodes share their links, so they make poor relays for each other.
@@ -377,10 +397,9 @@ impl Agent {
             stall_queries.note_new_reports();
         }
         if is_tick {
-            context.detector.note_reach(self.is_cut_off, *clock);
             context.detector.beat(job, (now, *clock), vitals, reports);
         }
-        let mut pings = Vec::new();
+        let (mut pings, is_cut_off) = (Vec::new(), context.detector.isolation.is_cut_off);
         // The agent's own votes reach it like any others, so a run lasts until the agent has nothing more to
         // tell itself.
         loop {
@@ -392,16 +411,13 @@ impl Agent {
                         }
                         stall_queries.hear(&context, &news);
                     }
-                    Some((author, Body::Ping(ping)))
-                        if self.is_cut_off && !context.detector.has_retracted() =>
-                    {
+                    Some((author, Body::Ping(ping))) if is_cut_off => {
                         pings.push((author.node, ping.for_news_only()))
                     }
-                    Some((author, Body::Pong(pong))) if self.is_cut_off => {
+                    Some((author, Body::Pong(pong))) if is_cut_off => {
                         gossip.hear(&mut context, author.node, pong.without_heartbeats());
                     }
-                    Some((_, Body::Agreement(..) | Body::Bundle(_)))
-                        if self.is_cut_off && from != job.node => {}
+                    Some((_, Body::Agreement(..) | Body::Bundle(_))) if is_cut_off && from != job.node => {}
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
                     Some((author, Body::Revocations(offers))) => {
@@ -463,6 +479,7 @@ impl Agent {
         *clock += gap.min(LONGEST_GAP);
         *ticks += u64::from(is_tick);
         detector.note_gap(*clock, gap);
+        detector.isolation.advance(self.checks, gap, *clock);
         is_tick
     }
 

@@ -1,6 +1,7 @@
 //! The agent's timers, and how it shares out its budget of 200 packets a second each way.
 //!
-//! | Packets a second, at most | Sent | Received | |---|---|---|
+//! | Packets a second, at most | Sent | Received |
+//! |---|---|---|
 //! | Pings to neighbours, and their answers of one to three packets | 40 | 40 |
 //! | Stall queries of stalled ranks, and those that it relays | 30 | 30 |
 //! | The channels' checks that the node is not cut off, and their answers to others' | 20 | 20 |
@@ -8,6 +9,22 @@
 //!
 //! While hundreds of nodes have new statuses, those add up to 200 packets a second. An error or an agreement
 //! adds a few packets for each node of the job. A node that hundreds of others wait for is sent more stall queries.
+//!
+//! # Where the times come from
+//!
+//! These are sums of constants, without the packets' time. The compiler checks the longest, in each `limits.rs`.
+//!
+//! | Fault | Seconds to its error |
+//! |---|--:|
+//! | A process ends, and its node or launcher sees that | 0.3 |
+//! | A process or a node stops, or is cut off | 7.4 |
+//! | A process stops, then its node, and the observer's agent changes hands | 9.8 |
+//! | No path carries a channel's frames | 7.7 to 9.7 |
+//! | A link breaks, and a node at its end is silent for a while | 9.8 |
+//! | A node passes heartbeats, but no data | 9.0 to 9.8 |
+//!
+//! An agreement takes three round trips, and 7.2 s with a silent member. Its worst case is 29.5 s: a silent member, then a node of
+//! spares that answers nothing, then a spare that does not join.
 
 use std::time::Duration;
 
@@ -58,8 +75,9 @@ pub const DISTRUST: Duration = Duration::from_secs(5);
 pub const WAKING: Duration = Duration::from_millis(1500);
 /// The most that a process's silence counts for while the rest of its node may still be waking.
 pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
-/// A node that finds itself cut off within this time of a suspension takes back its heartbeats since then.
-pub const RETRACTION: Duration = Duration::from_millis(2500);
+/// How long it takes for a node's checks to be [failing](super::Checks::Failing). They get as long again after the node was
+/// paused or deaf, and up to twice as long if round trips are slow.
+pub const FAILING_CHECKS: Duration = Duration::from_millis(800);
 /// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
 pub const SUCCESSION: Duration = Duration::from_secs(1);
 /// How long ranks may wait for a quorum, unless the job sets another time. A large switch restarts within it.

@@ -26,10 +26,10 @@ pub struct Status {
     /// The node has run for a while during each of those silences, and has had only short pauses.
     pub is_watched: bool,
     /// The processes that find no path to a node that is heard. Only they know of that, so if they fall silent before they
-    /// have reported it, the others count from when it began.
+    /// have reported it, the others count from when it began. A process is taken off as soon as its node finds a path.
     pub stuck: RangeSet,
-    /// The counter of the heartbeat at which the first of them got stuck.
-    pub stuck_at: u32,
+    /// The counter of the heartbeat at which the first of them got stuck, had it also risen during pauses.
+    pub stuck_at: i64,
     /// The processes in `MPI_Finalize`, unless all are done.
     pub finalizing: RangeSet,
     /// How many of the node's spares had been recruited. One more recruit makes the heartbeat's word on work
@@ -37,8 +37,6 @@ pub struct Status {
     pub recruits: usize,
     /// See [`FailureDetector::gateway`](super::failure_detector::FailureDetector::gateway).
     pub gateway: Option<Node>,
-    /// The node has found itself cut off just after a pause, so its heartbeats since then end no silence.
-    pub is_void: bool,
 }
 
 impl Status {
@@ -62,7 +60,6 @@ impl Status {
             && self.finalizing.is_empty()
             && self.recruits == 0
             && self.gateway.is_none()
-            && !self.is_void
     }
 
     /// Becomes `fresh`, under a new version, unless it still says the same. `locals` is the node's number of processes.
@@ -79,9 +76,9 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
-            && (self.is_watched, self.is_void) == (fresh.is_watched, fresh.is_void)
+            && self.is_watched == fresh.is_watched
             && self.stuck == fresh.stuck
-            && self.stuck_at.abs_diff(fresh.stuck_at) <= STALL_SLACK_TICKS;
+            && self.stuck_at.abs_diff(fresh.stuck_at) <= STALL_SLACK_TICKS.into();
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {

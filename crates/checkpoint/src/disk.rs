@@ -9,14 +9,16 @@
 //!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
 //!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
 //! finished-JOB                             the same folder once all have. It stays until a later job has saved a checkpoint
+//! .removed-USER                            the names of the runs that later jobs have removed
 //! ```
 //!
 //! No name is used twice, and no file is rewritten, though `steps-*` grow. So a rank that wakes after the job has left it out can only add what is true.
 
 use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use shoal::Rank;
 use shoal_os::Bytes;
 use shoal_os::descriptor::above_standard;
+use shoal_os::owner::is_own;
 use shoal_os::slot::Slot;
 
 use crate::error::{Error, ErrorKind, Result, fail};
@@ -36,6 +39,7 @@ const FINISHED: &str = "finished-";
 const RECORD: &str = "job";
 const RUNNING: &str = "run-";
 const UNFINALIZED: &str = "unfinalized-";
+const UNFINISHED: &str = "unfinished-";
 const VOUCHED: &str = "vouched";
 
 /// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
@@ -83,11 +87,18 @@ impl Disk {
         self.folder(label).join(format!("rank-{rank}"))
     }
 
+    /// Those without which `rank` could not resume, as far as they are there.
+    pub fn files_of(&self, label: Label, rank: Rank) -> Vec<PathBuf> {
+        let shared = [self.folder(label).join(CONFIRMED), self.run_folder(label.run).join(RECORD)];
+        let all = shared.into_iter().filter(|_| rank == 0).chain([self.file(label, rank)]);
+        all.flat_map(fs::canonicalize).collect()
+    }
+
     fn tombstone(&self, label: Label) -> PathBuf {
         self.folder(label).with_extension("abandoned")
     }
 
-    /// Makes the run's folder, unless it is there. It is never seen without its record.
+    /// Makes the run's folder, unless it is there. It is closed to other users, and never seen without its record.
     pub fn begin_run(&self, run: u64, record: &Record) -> Result {
         let (folder, unfinished) = (self.run_folder(run), self.0.join(format!("new-{:016x}", draw_id())));
         if exists(&folder)? {
@@ -95,7 +106,8 @@ impl Disk {
         }
         let new_levels = folder.ancestors().take_while(|path| !path.exists()).count();
         let bytes = sealed(postcard::to_allocvec(record).expect("a record is plain data"));
-        fs::create_dir_all(&unfinished)
+        fs::create_dir_all(&self.0)
+            .and_then(|()| DirBuilder::new().mode(0o700).create(&unfinished))
             .and_then(|()| write_new(&unfinished.join(RECORD), &bytes))
             .and_then(|()| sync(&unfinished))
             .and_then(|()| fs::rename(&unfinished, &folder))
@@ -168,7 +180,7 @@ impl Disk {
     pub fn write(&self, label: Label, image: &Image<impl Bytes>) -> Result {
         let (folder, path) = (self.folder(label), self.file(label, image.header.rank));
         // In a rescue, both holders of an image may write it.
-        let unfinished = folder.join(format!("unfinished-{}-{:016x}", image.header.rank, draw_id()));
+        let unfinished = folder.join(format!("{UNFINISHED}{}-{:016x}", image.header.rank, draw_id()));
         let attempt = || {
             ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
             let mut file = create_new(&unfinished)?;
@@ -194,7 +206,7 @@ impl Disk {
     /// `None` if they are missing or damaged.
     pub fn read_steps(&self, label: Label, rank: Rank) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
-        open(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
+        self.open_own(&self.steps(label, rank)).ok()?.read_to_end(&mut bytes).ok()?;
         unsealed(&bytes).map(Vec::from)
     }
 
@@ -228,6 +240,39 @@ impl Disk {
         Ok(fs::remove_file(voucher).is_ok())
     }
 
+    /// Completes a rescue that was killed as it waited for the disk, if every rank has a file that is whole.
+    pub fn complete_rescue(&self, label: Label) -> Result {
+        let folder = self.folder(label);
+        if !exists(&folder.join(VOUCHED))? || exists(&folder.join(CONFIRMED))? {
+            return Ok(());
+        }
+        let names = list(&folder)?;
+        let rank_of = |name: &str| name.split('-').nth(1)?.parse::<Rank>().ok();
+        let begun = names.iter().filter(|it| it.starts_with("rank-") || it.starts_with(UNFINISHED));
+        if (HashSet::<Rank>::from_iter(begun.filter_map(|it| rank_of(it))).len() as u64) < label.ranks {
+            return Ok(());
+        }
+        for name in names.iter().filter(|it| it.starts_with(UNFINISHED)) {
+            let (Some(rank), path) = (rank_of(name), folder.join(name)) else { continue };
+            let adopt = || {
+                let (mut file, mut bytes) = (self.open_own(&path)?, Vec::new());
+                file.read_to_end(&mut bytes)?;
+                if Image::open(Arc::new(bytes))
+                    .is_ok_and(|it| (it.header.label, it.header.rank) == (label, rank))
+                {
+                    file.sync_all()?;
+                    // Its writer may still live, and rename it.
+                    fs::hard_link(&path, self.file(label, rank))?;
+                }
+                Ok(())
+            };
+            if !self.has_file(label, rank)? {
+                adopt().map_err(cannot("read", &path))?;
+            }
+        }
+        self.confirm_if_vouched_and_whole(label, 0).map(drop)
+    }
+
     /// Reads into a slot of the size that `find_slot` is asked for.
     pub fn read(
         &self,
@@ -237,7 +282,7 @@ impl Disk {
     ) -> Result<Image> {
         let path = self.file(label, rank);
         let attempt = || {
-            let mut file = open(&path)?;
+            let mut file = self.open_own(&path)?;
             let mut slot = find_slot(file.metadata()?.len() as usize)?;
             file.read_exact(&mut slot).map(|()| slot)
         };
@@ -306,23 +351,41 @@ impl Disk {
 
     /// Whether the run's folder has something that Shoal did not put there, such as a copy of a checkpoint.
     fn has_users_files(&self, run: u64) -> Result<bool> {
-        let is_own = |name: &String| {
+        let is_shoals = |name: &String| {
             name == RECORD
                 || name.starts_with(UNFINALIZED)
                 || parse_label(run, name.strip_suffix(".abandoned").unwrap_or(name)).is_some()
         };
         let folder = self.run_folder(run);
-        Ok(!folder.is_symlink() && !list(&folder)?.iter().all(is_own))
+        Ok(!folder.is_symlink() && !list(&folder)?.iter().all(is_shoals))
     }
 
     /// The user's files stay, and so does the record beside them.
     pub fn remove_run(&self, run: u64) -> Result {
-        self.labels(run)?.into_iter().try_for_each(|label| self.remove(label))?;
+        let labels = self.labels(run)?;
+        labels.iter().try_for_each(|&label| self.remove(label))?;
+        if !labels.is_empty() {
+            let (path, line) = (self.removed_runs(), format!("{run:016x}\n"));
+            let file = above_standard(|| File::options().append(true).create(true).open(&path));
+            // A full disk must not keep a run from being removed.
+            let _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
+        }
         if self.has_users_files(run)? {
             return Ok(());
         }
         let folder = self.run_folder(run);
         ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
+    }
+
+    fn removed_runs(&self) -> PathBuf {
+        self.0.join(format!(".removed-{}", rustix::process::geteuid().as_raw()))
+    }
+
+    /// Whether a later job has taken the run's place. A node that the run had left out may wake even then.
+    pub fn was_removed(&self, run: u64) -> bool {
+        let mut names = String::new();
+        let _ = self.open_own(&self.removed_runs()).and_then(|mut file| file.read_to_string(&mut names));
+        names.contains(&format!("{run:016x}")) && !self.run_folder(run).exists()
     }
 
     /// Keeps the run's checkpoint, but only for a job that asks for a finished one. A run that has none is removed.
@@ -353,13 +416,38 @@ impl Disk {
         fs::remove_file(folder.join(rank.to_string())).and_then(|()| fs::remove_dir(folder)).is_ok()
     }
 
-    /// Finished or not.
+    /// The user's own, finished or not.
     pub fn runs(&self) -> Result<Vec<u64>> {
+        Ok(self.all_runs()?.into_iter().filter(|&run| !self.is_strangers(run)).collect())
+    }
+
+    /// A run of another user's, if there is one.
+    pub fn strangers_run(&self) -> Result<Option<u64>> {
+        Ok(self.all_runs()?.into_iter().find(|&run| self.is_strangers(run)))
+    }
+
+    fn all_runs(&self) -> Result<Vec<u64>> {
         let parse = |name: &String| {
             let digits = name.strip_prefix(RUNNING).or(name.strip_prefix(FINISHED))?;
             u64::from_str_radix(digits, 16).ok().filter(|&run| self.run_folder(run).ends_with(name))
         };
         Ok(list(&self.0)?.iter().filter_map(parse).collect())
+    }
+
+    /// A symbolic link must be the user's too.
+    fn is_strangers(&self, run: u64) -> bool {
+        let folder = self.run_folder(run);
+        [folder.symlink_metadata(), folder.metadata()].iter().flatten().any(|it| !is_own(it, &self.0))
+    }
+
+    /// For a file whose contents reach the model.
+    fn open_own(&self, path: &Path) -> io::Result<File> {
+        let file = open(path)?;
+        if is_own(&file.metadata()?, &self.0) {
+            Ok(file)
+        } else {
+            Err(io::Error::other("it belongs to another user"))
+        }
     }
 
     /// Those of all the run's folders, whole or not, in ascending order.

@@ -29,6 +29,13 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CRC, bytes)
 }
 
+/// The same for all that `source` has, which may not fit in memory.
+pub fn checksum_of(mut source: impl io::Read) -> io::Result<u64> {
+    let mut digest = Digest::new(CRC);
+    io::copy(&mut io::BufReader::with_capacity(COPY_BYTES, &mut source), &mut digest)?;
+    Ok(digest.finalize())
+}
+
 /// Which checkpoint an image is part of. Later ones compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {

@@ -47,6 +47,28 @@ fn owners(memory: &Memory, number: u64) -> impl Iterator<Item = Rank> {
     memory.images().iter().filter(move |image| image.number() == number).map(|image| image.header.rank)
 }
 
+/// For something of each rank's that others may hold. The lowest holder sends it to an owner that lacks it. Returns the owners to
+/// which this rank sends, and the rank from which it receives. All ranks call it.
+pub fn route_home(
+    comm: &Communicator,
+    lacks_own: bool,
+    held: impl Iterator<Item = Rank>,
+) -> Result<(Vec<Rank>, Option<Rank>)> {
+    let me = comm.rank();
+    let homeless = Bits::union(comm, lacks_own.then_some(me).into_iter())?;
+    let mut held = Vec::from_iter(held.filter(|&owner| homeless.has(owner)));
+    held.sort_unstable();
+    held.dedup();
+    let mut senders = vec![u32::MAX; homeless.count_below(comm.size())];
+    for &owner in &held {
+        senders[homeless.count_below(owner)] = me as u32;
+    }
+    reduce_table(comm, &mut senders, Operation::Min)?;
+    let sender_to = |owner| senders[homeless.count_below(owner)] as Rank;
+    held.retain(|&owner| sender_to(owner) == me);
+    Ok((held, lacks_own.then(|| sender_to(me)).filter(|&sender| sender < comm.size())))
+}
+
 impl Inventory {
     /// All ranks call it, and get the same.
     pub fn take(comm: &Communicator, memory: &Memory) -> Result<Option<Self>> {
@@ -77,22 +99,11 @@ impl Inventory {
         memory.copy_to_partners(comm, partners, self.number, |owner| !safe.has(owner))
     }
 
-    /// The lowest rank that has an image sends it to an owner that lacks it.
     fn bring_home<'job>(&self, comm: &Communicator<'job>, memory: &mut Memory<'job>) -> Result {
         let (me, number) = (comm.rank(), self.number);
-        let homeless = Bits::union(comm, memory.image(number, me).is_none().then_some(me).into_iter())?;
-        let mut held = Vec::from_iter(owners(memory, number).filter(|&owner| homeless.has(owner)));
-        held.sort_unstable();
-        held.dedup();
-        let mut senders = vec![u32::MAX; homeless.count_below(comm.size())];
-        for &owner in &held {
-            senders[homeless.count_below(owner)] = me as u32;
-        }
-        reduce_table(comm, &mut senders, Operation::Min)?;
-        let sender_to = |owner| senders[homeless.count_below(owner)] as Rank;
-        let outgoing =
-            held.into_iter().filter(|&owner| sender_to(owner) == me).map(|owner| Leg { owner, peer: owner });
-        let incoming = homeless.has(me).then(|| Leg { owner: me, peer: sender_to(me) });
+        let (to, from) = route_home(comm, memory.image(number, me).is_none(), owners(memory, number))?;
+        let outgoing = to.into_iter().map(|owner| Leg { owner, peer: owner });
+        let incoming = from.map(|peer| Leg { owner: me, peer });
         memory.start_copies(comm, number, &Vec::from_iter(outgoing), incoming.as_slice())?;
         memory.finish_copies()
     }

@@ -40,7 +40,7 @@ pub struct Ledger {
     pub origin: Option<Label>,
     /// That of the job that wrote the origin, if it is known.
     pub origins_build: Option<u64>,
-    /// The runs that had finished when this one began.
+    /// The finished runs that this one replaces.
     pub finished: Vec<u64>,
     pub saved: Option<Label>,
     pub pending: Option<Label>,

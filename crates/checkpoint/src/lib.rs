@@ -33,6 +33,7 @@ mod code;
 mod disk;
 mod error;
 mod files;
+mod given;
 mod image;
 mod inventory;
 mod keeping;
@@ -41,8 +42,10 @@ mod limits;
 mod memory;
 mod moves;
 mod partners;
+mod placement;
 mod program;
 mod proof;
+mod repeats;
 mod rescue;
 mod resilient;
 mod run;
@@ -53,7 +56,7 @@ mod windows;
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result};
-pub use crate::keeping::{enter_keeper, enter_keeper_late};
+pub use crate::keeping::{enter_keeper, enter_keeper_before_main, enter_keeper_late};
 pub use crate::proof::{is_watching, note_race};
 pub use crate::resilient::{enter_loop, run_resilient};
 pub use crate::windows::{Moments, WindowUse};
@@ -98,4 +101,12 @@ fn reduce_table<T: shoal::Number>(
 fn first_rank(comm: &shoal::Communicator, applies: bool) -> Result<Option<shoal::Rank>> {
     let first = comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, shoal::Operation::Min)?;
     Ok((first < comm.size()).then_some(first))
+}
+
+/// Gives all ranks the `value` of the lowest that has one.
+fn first_of<T>(comm: &shoal::Communicator, value: Option<T>) -> Result<Option<T>>
+where
+    T: serde::Serialize + serde::de::DeserializeOwned,
+{
+    first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
 }

@@ -12,6 +12,9 @@ pub const STACK_BYTES: usize = 256 << 10;
 /// A rank waits this long for its disk before it meets the others again, and so hears of any fault.
 pub const DISK_TURN: std::time::Duration = std::time::Duration::from_millis(100);
 
+/// How often a keeper tells its launcher that it is still saving.
+pub const SAVING_BEAT: std::time::Duration = std::time::Duration::from_millis(500);
+
 /// Rank 0 counts a checkpoint's files until all are there. Its pauses double, since each count lists the folder.
 pub const FIRST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_millis(1);
 pub const LONGEST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
@@ -19,3 +22,6 @@ pub const LONGEST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_s
 /// The most that the loop reduces in one call. A call's scratch is twice its size, and a much longer one may connect every node to
 /// every other. See journal/few-connections.md.
 pub const REDUCED_BYTES: usize = 16 << 10;
+
+/// How long a job that resumes waits for the end of the one before, whose processes may still be dying.
+pub const DYING_JOB_TIME: std::time::Duration = std::time::Duration::from_secs(5);

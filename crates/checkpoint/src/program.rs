@@ -32,6 +32,12 @@ fn words(arguments: impl Iterator<Item = OsString>) -> Vec<String> {
     words
 }
 
+/// Whether the executable, or any Python script among its arguments, has this text.
+pub fn names(text: &str) -> bool {
+    let has = |code: &[u8]| code.windows(text.len()).any(|it| it == text.as_bytes());
+    has(shoal::init::read_scripts()) || std::fs::read("/proc/self/exe").is_ok_and(|it| has(&it))
+}
+
 /// A hash of the executable, and of any Python script among its arguments.
 pub fn build() -> Option<u64> {
     let mut code = shoal::init::hash_executable().ok()?.to_le_bytes().to_vec();

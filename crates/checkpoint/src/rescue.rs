@@ -15,9 +15,10 @@ use std::time::Instant;
 use shoal::Rank;
 use shoal_os::slot::{self, Tag};
 
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Ledger, Progress, Record};
+use crate::limits::SAVING_BEAT;
 use crate::proof::record_for_disk;
 use crate::run::Run;
 use crate::task::Task;
@@ -33,17 +34,33 @@ pub fn start_saving() {
 
 /// Returns once this keeper has done its part, or has waited for `SHOAL_DEADLINE`. Others may still be writing.
 pub fn finish_saving() {
-    let deadline = Instant::now() + Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
-    let await_attempt = || {
+    let mut patience = Record::<Desk>::read(Desk::NAME).unwrap_or_default().patience;
+    // A suspension uses none of the time.
+    let mut await_attempt = || {
         let attempt = ATTEMPT.lock().expect("nothing panics under it").clone();
-        if let Some((task, _)) = attempt {
-            task.wait_until(deadline);
+        while let Some((task, _)) = attempt.as_ref().filter(|it| it.0.is_busy() && !patience.is_zero()) {
+            shoal::progress::ending::tell_of_saving();
+            task.wait_until(Instant::now() + SAVING_BEAT);
+            patience = patience.saturating_sub(SAVING_BEAT);
         }
     };
     await_attempt();
     // The disk may have room by now, and a living model may have been in the way.
     start(true).unwrap_or_else(|error| announce(format_args!("{error}")));
     await_attempt();
+}
+
+/// For a keeper of a job that has ended, once all have [done their part](finish_saving).
+pub fn check_saved() -> std::result::Result<(), String> {
+    let check = || -> Result {
+        let Some(Holdings { run, confirmed, .. }) = Holdings::find()? else { return Ok(()) };
+        let saved = run.choose(None)?.0.map_or(0, |label| label.number);
+        if saved < confirmed {
+            fail!(Io, "the last checkpoint, {confirmed}, could not be saved in {}", run.disk.0.display());
+        }
+        Ok(())
+    };
+    check().map_err(|error| error.to_string())
 }
 
 fn start(repeats: bool) -> Result {
@@ -61,6 +78,8 @@ struct Holdings {
     run: Run,
     rank: Rank,
     build: Option<u64>,
+    /// What the disk has, unless it has come back from an old snapshot.
+    saved: Option<Label>,
     /// The number of the latest checkpoint that this rank knows to be confirmed.
     confirmed: u64,
     /// The images of that checkpoint, and of any that another rank may know to be confirmed, in the order of writing.
@@ -68,12 +87,11 @@ struct Holdings {
 }
 
 impl Holdings {
-    /// `None` if the disk has all that this rank could give it, or if the job has none.
+    /// `None` if this rank holds nothing, or if the job has no disk.
     fn find() -> Result<Option<Self>> {
         let Progress { rank, confirmed, checked, .. } = Record::read(Progress::NAME)?;
         let (ledger, desk): (Ledger, Desk) = (Record::read(Ledger::NAME)?, Record::read(Desk::NAME)?);
-        let wanted = confirmed.max(ledger.saved.map_or(0, |saved| saved.number + 1))
-            ..=checked.min(ledger.ceiling.unwrap_or(u64::MAX));
+        let wanted = confirmed.max(1)..=checked.min(ledger.ceiling.unwrap_or(u64::MAX));
         let mut slots = Vec::new();
         for (_, file) in memory::slots()? {
             slots.extend(
@@ -81,11 +99,17 @@ impl Holdings {
             );
         }
         slots.sort_by_key(|&([number, owner], _)| (number, owner != rank as u64, owner));
-        let holdings = Self { run: desk.run(&ledger), rank, build: ledger.build, confirmed, slots };
+        let holdings =
+            Self { run: desk.run(&ledger), rank, build: ledger.build, saved: ledger.saved, confirmed, slots };
         Ok((ledger.version > 0 && !holdings.slots.is_empty()).then_some(holdings))
     }
 
-    fn write(self) -> Result {
+    fn write(mut self) -> Result {
+        let saved = self.saved.filter(|&it| self.run.disk.has(it).unwrap_or(false)).map_or(0, |it| it.number);
+        self.slots.retain(|&([number, _], _)| number > saved);
+        if self.slots.is_empty() || self.run.disk.was_removed(self.run.id) {
+            return Ok(());
+        }
         // The folder is missing only if the disk was full or has been emptied. Writing says so, if it stays missing.
         let _ = self.run.begin(self.build);
         for (tag, file) in &self.slots {

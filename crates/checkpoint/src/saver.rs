@@ -16,6 +16,7 @@ use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::disk::Disk;
 use crate::error::{Result, fail};
+use crate::files::course::Course;
 use crate::image::{Image, Label};
 use crate::ledger::{Desk, Doubt, Ledger, Record};
 use crate::limits::{DISK_TURN, FIRST_COUNT_PAUSE, LONGEST_COUNT_PAUSE};
@@ -141,7 +142,10 @@ impl Saver {
     fn open(&self, any_founder: bool) -> Result<Ledger> {
         let build = program::build();
         let (origin, finished, latest) = if any_founder {
-            let (origin, finished) = choose_origin(&self.disk, self.resume)?;
+            let (origin, finished) = match Record::<Course>::read(Course::NAME)?.choice {
+                Some(choice) => choice,
+                None => choose_origin(&self.disk, self.resume)?,
+            };
             if let Err(error) = self.disk.remove_half_written() {
                 announce(format_args!("{error}"));
             }
@@ -232,13 +236,20 @@ impl Saver {
         Ok(())
     }
 
+    /// The checkpoint of a recovery that is in doubt, unless the disk had it then. It must stay in memory.
+    pub fn unsaved_recovery(&self) -> Option<u64> {
+        let Doubt { recovery, saved } = self.ledger.doubt?;
+        saved.is_none_or(|it| it.number < recovery).then_some(recovery)
+    }
+
     /// For a job that ends because a proof has failed. No checkpoint from after a doubted recovery may count. All ranks call it.
     pub fn withdraw_doubted(&mut self, comm: &Communicator) -> Result {
-        let (Some(Doubt { recovery, .. }), pending, job) =
+        let (Some(Doubt { recovery, saved }), pending, job) =
             (self.ledger.doubt, self.ledger.pending, self.desk.job)
         else {
             return Ok(());
         };
+        self.change(|ledger| ledger.saved = saved)?;
         self.abandon_beyond(comm, recovery, |disk| {
             let mut later =
                 disk.labels(job)?.into_iter().chain(pending).filter(|label| label.number > recovery);
@@ -427,10 +438,11 @@ impl Saver {
             return;
         }
         let tidy = move || {
-            failed.map_or(Ok(()), |label| run.disk.remove(label))?;
+            let removed = failed.map_or(Ok(()), |label| run.disk.remove(label));
             run.begin(build)?;
             hold(&run);
-            run.tidy(doubt.map_or(saved, |doubt| doubt.saved))
+            let latest = failed.map_or(Ok(None), |label| run.clear_below(label))?.or(saved);
+            run.tidy(doubt.map_or(latest, |doubt| doubt.saved)).and(removed)
         };
         self.queue_tidying(move || tidy().inspect_err(|error| announce(format_args!("{error}"))));
     }
@@ -448,10 +460,20 @@ impl Saver {
     /// Waits until no rank has anything more to do on the disk, or a fault comes. If a commit is owed or demanded, `latest` is
     /// written under the label beside it. All ranks call it, with the last commit confirmed.
     fn settle(&mut self, comm: &Communicator, latest: Option<(Label, &Image)>, demand: Demand) -> Result {
-        // A write that fails is not tried again.
-        let mut wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
-        let since = Instant::now();
+        // A write that fails is tried once more, since its tidying may have made room.
+        let wanted = latest.map(|(label, _)| label.number).filter(|_| demand == Demand::Latest);
+        let mut tries = [wanted; 2].into_iter().flatten();
+        if let Some(saved) = self.ledger.saved.filter(|it| Some(it.number) == wanted)
+            && first_rank(comm, comm.rank() == 0 && self.disk.has(saved).ok() == Some(false))?.is_some()
+        {
+            // The disk has come back empty, or from an old snapshot.
+            self.change(|ledger| ledger.saved = None)?;
+            self.start_tidying(comm, None);
+        }
+        let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
         loop {
+            // A suspension uses none of the time.
+            waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(10 * DISK_TURN);
             let end_of_turn = Instant::now() + DISK_TURN;
             let counting = self.work.counting.as_ref().filter(|_| self.work.hope.is_none());
             let tasks =
@@ -459,13 +481,13 @@ impl Saver {
             for task in tasks.into_iter().flatten() {
                 task.wait_until(end_of_turn);
             }
-            match (self.review(comm, since.elapsed() >= self.desk.patience && comm.has_timeouts())?, latest) {
+            match (self.review(comm, waited >= self.desk.patience && comm.has_timeouts())?, latest) {
                 (Review { is_idle: false, any_flag: false }, _) => {}
                 (Review { is_idle: false, .. }, _) => {
                     fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
                 }
                 (_, Some((label, image))) => {
-                    if wanted.take().is_some_and(|number| !self.has(number)) {
+                    if tries.next().is_some_and(|number| !self.has(number)) {
                         self.change(|ledger| ledger.is_owed = true)?;
                     }
                     if !self.take_on_if_owed(label)? {

@@ -218,10 +218,13 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let own_directory = joining.apply(&mut settings, departure.is_some())?;
     programs.iter().try_for_each(Program::check_directory)?;
     if let Some(program) = programs.iter().find(|program| program.needs_open_mpi()) {
-        warn(format!(
-            "{} is not using Shoal but Open MPI, so each of its ranks will run as a job of one; build it with Shoal's mpicc or mpifort",
-            program.words[0].display()
-        ));
+        let (fact, cure) = ("is not using Shoal but Open MPI", "build it with Shoal's mpicc or mpifort");
+        let name = program.words[0].display();
+        ensure!(
+            cluster.shape()?.ranks() == 1 && departure.is_none(),
+            "{name} {fact}, so each of its ranks would run as a job of one; {cure}"
+        );
+        warn(format!("{name} {fact}; {cure}"));
     }
     let mut environment = outputs.environment()?;
     environment.extend(restarts.environment());

@@ -21,6 +21,7 @@ mod independent;
 mod limits;
 mod sidecar;
 mod stand_ins;
+mod undo;
 mod view;
 
 pub use crate::access::{Access, Buffer, Direction};

@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::fence::{Fence, PROCESS_BITS};
 use crate::lock;
 
-/// The locked bytes lie below those of the [`Fence`]. An offset has, from the top: the file's communicator, and the process.
+/// The locked bytes lie below those of the [`Fence`]. An offset has, from the top: the job and the file's communicator, and the process.
 const FIRST_BYTE: u64 = 3 << 60;
 const COMM_BITS: u32 = 60 - PROCESS_BITS;
 
@@ -59,6 +59,8 @@ impl<'a> Fence<'a> {
     }
 
     fn first_stand_in(&self) -> u64 {
-        FIRST_BYTE + ((self.comm.number() % (1 << COMM_BITS)) << PROCESS_BITS)
+        // Jobs that make the same calls have the same numbers for their communicators.
+        let comm = self.comm.number().wrapping_add(self.comm.job_id());
+        FIRST_BYTE + ((comm % (1 << COMM_BITS)) << PROCESS_BITS)
     }
 }

@@ -1,16 +1,20 @@
 //! A model's standard input, which each pass must find as the first one did.
 //!
-//! A file is put back to its first position, and a terminal is left alone. A pipe is *fed* to the model, one line at a time
+//! A file is put back to its first position, and must not have changed. A spare opens the same file, or else gets a copy.
+//! A terminal is left alone. A pipe is *fed* to the model, one line at a time
 //! and only into an empty pipe. So no runtime's buffer holds a line that the program has not asked for, and the keeper knows
 //! what was taken. It takes no more than that from the real pipe.
 //!
 //! A later pass gets again what the first read as it set itself up. No checkpoint says which of the lines after those its
 //! steps had read. Where that is in doubt, the pipe gets a *tripwire*: one byte, whose reading fails the job.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,13 +26,19 @@ use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, tee};
 use rustix::stdio::stdin;
 use serde::{Deserialize, Serialize};
 use shoal::link::page::{Word, word};
-use shoal_program::beginning::input_position;
+use shoal::link::{INPUT_HEAD_BYTES, Reading};
+use shoal_program::beginning;
+use shoal_program::files::inputs::Sight;
 
 use crate::limits::{PAGE_BYTES, PEEK_BYTES, SHARED_INPUT_BYTES};
+use crate::{Error, Result};
 
 const READ_IN_STEPS: &str = "a recovery cannot bring back what the steps have read from standard input, so read that before the first protect, or from a file";
 const LOST_WITH_RANK: &str = "the spare that is now rank 0 has read standard input beyond what was known when the job started; give each process its own, as by `sh -c 'exec ./model < input'`";
-const READ_TOO_EARLY: &str = "the program may have read standard input before it was started again under its keeper; read it after importing shoal_checkpoint, or from a file";
+const OUT_OF_REACH: &str = "the spare that is now rank 0 cannot open the file that was that rank's standard input, which is too long to be copied; put it where all nodes see it";
+const READ_TOO_EARLY: &str = "the program reads standard input before its keeper takes over, which starts it again; call MPIX_Enter_keeper first in main, or in Python first import shoal_checkpoint, or with restarts mpi4py.MPI";
+const CHANGED: &str =
+    "the file on standard input has changed since the job began, so a new pass would run another experiment";
 
 /// As much of an input as a spare can be given.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,22 +46,32 @@ pub struct Recording {
     bytes: Vec<u8>,
     /// Whether more may have followed.
     is_cut_short: bool,
-    is_file: bool,
+    /// For a file.
+    origin: Option<Origin>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    path: Vec<u8>,
+    /// Where the first pass has begun to read.
+    start: u64,
+    sight: Sight,
 }
 
 /// Nothing is known yet.
 impl Default for Recording {
     fn default() -> Self {
-        Self { bytes: Vec::new(), is_cut_short: true, is_file: false }
+        Self { bytes: Vec::new(), is_cut_short: true, origin: None }
     }
 }
 
 pub enum Input {
-    /// The keeper's own descriptor.
+    /// The keeper's own descriptor, of a terminal or a device.
     Inherited,
-    /// A copy of a lost rank's file.
-    Copied(File),
+    File(File, Origin),
     Fed(Feeder),
+    /// No pass can be given it, for this reason.
+    Lost(&'static str),
 }
 
 fn kind() -> FileType {
@@ -59,61 +79,99 @@ fn kind() -> FileType {
 }
 
 impl Input {
-    /// If the keeper `is_late`, the program has had the chance to read it.
-    pub fn own(is_late: bool) -> io::Result<Self> {
-        if !matches!(kind(), FileType::Fifo | FileType::Socket) {
-            return Ok(Self::Inherited);
+    /// If the program `has_begun`, it has had the chance to read it.
+    pub fn own(has_begun: bool) -> io::Result<Self> {
+        match kind() {
+            FileType::Fifo | FileType::Socket => {
+                let mut feeder = Feeder { beyond: Beyond::Source, is_late: has_begun, ..Feeder::default() };
+                feeder.peek()?;
+                Ok(Self::Fed(feeder))
+            }
+            FileType::RegularFile if beginning::input_position() > 0 && !beginning::is_known() => {
+                Ok(Self::Lost(READ_TOO_EARLY))
+            }
+            FileType::RegularFile => {
+                Self::of_file(stdin().try_clone_to_owned()?.into(), beginning::input_position())
+            }
+            _ => Ok(Self::Inherited),
         }
-        let mut feeder = Feeder { beyond: Beyond::Source, ..Feeder::default() };
-        feeder.peek()?;
-        if is_late && feeder.beyond == Beyond::End && feeder.bytes.is_empty() {
-            feeder.beyond = Beyond::Unknown(READ_TOO_EARLY);
-        }
-        Ok(Self::Fed(feeder))
+    }
+
+    fn of_file(file: File, start: u64) -> io::Result<Self> {
+        let Some(mut sight) = Sight::of(&file) else { return Ok(Self::Inherited) };
+        sight.may_grow = true;
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        Ok(Self::File(file, Origin { path: path.into_os_string().into_vec(), start, sight }))
     }
 
     /// For the spare that is now rank 0.
-    pub fn of_lost_rank(Recording { bytes, is_cut_short, is_file }: Recording) -> io::Result<Self> {
-        if is_cut_short && kind() == FileType::RegularFile && fstat(stdin())?.st_size > 0 {
-            return Ok(Self::Inherited);
-        }
-        if is_file && !is_cut_short {
-            let mut file = File::from(memfd_create("shoal-input", MemfdFlags::CLOEXEC)?);
-            return file.write_all(&bytes).map(|()| Self::Copied(file));
-        }
-        let beyond = if is_cut_short { Beyond::Unknown(LOST_WITH_RANK) } else { Beyond::End };
-        Ok(Self::Fed(Feeder { bytes, beyond, is_inherited: true, ..Feeder::default() }))
+    pub fn become_lost_ranks(
+        &mut self,
+        Recording { bytes, is_cut_short, origin }: Recording,
+    ) -> io::Result<()> {
+        let reopen = |origin: &Origin| {
+            let path =
+                Some(PathBuf::from(OsString::from_vec(origin.path.clone()))).filter(|it| it.is_file())?;
+            File::open(path).ok().filter(|file| origin.sight.holds_for(file, false))
+        };
+        *self = match (origin.as_ref().and_then(reopen), origin) {
+            (Some(file), Some(origin)) => Self::of_file(file, origin.start)?,
+            // A wrapper has given the spare its own.
+            _ if is_cut_short && matches!(self, Self::File(file, _) if file.metadata()?.len() > 0) => {
+                return Ok(());
+            }
+            (_, Some(_)) if is_cut_short => Self::Lost(OUT_OF_REACH),
+            (_, Some(_)) => {
+                let mut file = File::from(memfd_create("shoal-input", MemfdFlags::CLOEXEC)?);
+                file.write_all(&bytes)?;
+                Self::of_file(file, 0)?
+            }
+            (_, None) => {
+                let beyond = if is_cut_short { Beyond::Unknown(LOST_WITH_RANK) } else { Beyond::End };
+                Self::Fed(Feeder { bytes, beyond, is_inherited: true, ..Feeder::default() })
+            }
+        };
+        Ok(())
     }
 
     pub fn record(&mut self) -> io::Result<Recording> {
-        let (mut bytes, is_cut_short, is_file) = match self {
+        let (mut bytes, is_cut_short, origin) = match self {
             Self::Fed(feeder) => {
                 feeder.peek()?;
-                (feeder.bytes.clone(), feeder.beyond != Beyond::End, false)
+                (feeder.bytes.clone(), feeder.beyond != Beyond::End, None)
             }
-            Self::Copied(file) => (read_start(file, 0)?, false, true),
-            Self::Inherited if kind() == FileType::RegularFile => {
-                (read_start(&stdin().try_clone_to_owned()?.into(), input_position())?, false, true)
-            }
-            Self::Inherited => (Vec::new(), io::IsTerminal::is_terminal(&io::stdin()), false),
+            Self::File(file, origin) => (read_start(file, origin.start)?, false, Some(origin.clone())),
+            Self::Inherited | Self::Lost(_) => (Vec::new(), io::IsTerminal::is_terminal(&io::stdin()), None),
         };
         let is_too_long = bytes.len() > SHARED_INPUT_BYTES;
         bytes.truncate(SHARED_INPUT_BYTES);
-        Ok(Recording { bytes, is_cut_short: is_cut_short || is_too_long, is_file })
+        Ok(Recording { bytes, is_cut_short: is_cut_short || is_too_long, origin })
     }
 
     /// What the next model gets.
-    pub fn begin_pass(&mut self) -> io::Result<Stdio> {
+    pub fn begin_pass(&mut self) -> Result<Stdio> {
         match self {
-            Self::Inherited => {
-                let _ = seek(stdin(), SeekFrom::Start(input_position()));
-                Ok(Stdio::inherit())
-            }
-            Self::Copied(file) => {
-                seek(&file, SeekFrom::Start(0))?;
+            Self::Inherited => Ok(Stdio::inherit()),
+            Self::File(file, origin) if origin.sight.holds_for(file, true) => {
+                seek(&file, SeekFrom::Start(origin.start)).map_err(io::Error::from)?;
                 Ok(file.try_clone()?.into())
             }
-            Self::Fed(feeder) => feeder.begin_pass(),
+            Self::File(..) => Err(Error::Final(CHANGED.into())),
+            Self::Fed(feeder) => Ok(feeder.begin_pass()?.into()),
+            Self::Lost(why) => Err(Error::Final(why.to_string())),
+        }
+    }
+
+    /// Why a new pass might not get what it needs, on this keeper or, if the rank `is_leaving`, on a spare.
+    pub fn objection(&mut self, is_leaving: bool) -> Option<&'static str> {
+        match self {
+            Self::File(file, origin) => (!origin.sight.holds_for(file, true)).then_some(CHANGED),
+            Self::Fed(feeder) => {
+                let _ = feeder.note_reading();
+                let is_in_doubt = feeder.read_by_steps.is_some() && (is_leaving || !feeder.is_idle());
+                is_in_doubt.then_some(READ_IN_STEPS)
+            }
+            Self::Inherited | Self::Lost(_) => None,
         }
     }
 
@@ -149,6 +207,8 @@ pub struct Feeder {
     taken: usize,
     /// Whether they are a lost rank's, of whose steps nothing is known.
     is_inherited: bool,
+    /// Whether the program had begun when this keeper took over. What it may have read by then is gone.
+    is_late: bool,
     /// How many of them a set-up had taken before any step read.
     taken_by_setup: usize,
     /// The count of commits when the steps first read, and when they last did.
@@ -170,7 +230,12 @@ struct Pipe {
 }
 
 impl Feeder {
-    fn begin_pass(&mut self) -> io::Result<Stdio> {
+    /// One that has nothing to give, for this reason.
+    pub fn tripwire(why: &'static str) -> Self {
+        Self { beyond: Beyond::Unknown(why), ..Self::default() }
+    }
+
+    pub fn begin_pass(&mut self) -> io::Result<PipeReader> {
         let (reader, writer) = io::pipe()?;
         fcntl_setpipe_size(&writer, PAGE_BYTES)?;
         let theirs = reader.try_clone()?;
@@ -179,10 +244,10 @@ impl Feeder {
             writer: Some(writer),
             fed: 0,
             is_in_steps: false,
-            obstacle: None,
+            obstacle: self.is_late.then_some(READ_TOO_EARLY),
             has_tripwire: false,
         });
-        Ok(theirs.into())
+        Ok(theirs)
     }
 
     /// Sees what the real pipe has, and leaves it there.
@@ -241,7 +306,7 @@ impl Feeder {
     }
 
     /// Gives the model its next line, if it has taken the last. It fails if the model has read the tripwire.
-    pub fn feed(&mut self) -> crate::Result {
+    pub fn feed(&mut self) -> Result {
         if self.note_reading()? == self.bytes.len() {
             self.peek()?;
         }
@@ -254,7 +319,7 @@ impl Feeder {
         }
         let page = &rest[..rest.len().min(PAGE_BYTES)];
         match (pipe.obstacle, page.split_inclusive(|&byte| byte == b'\n').next()) {
-            (Some(why), _) if pipe.has_tripwire => return Err(crate::Error::Final(why.into())),
+            (Some(why), _) if pipe.has_tripwire => return Err(Error::Final(why.into())),
             (Some(_), _) => pipe.has_tripwire = writer.write(b" ")? == 1,
             (None, Some(line)) => pipe.fed += writer.write(line)?,
             (None, None) if self.beyond == Beyond::End => pipe.writer = None,
@@ -263,8 +328,33 @@ impl Feeder {
         Ok(())
     }
 
+    /// For a model that has come as far as this keeper's process had. It waits meanwhile.
+    pub fn reach_keeper(&mut self) -> Result {
+        let Some(pipe) = self.pipe.as_mut().filter(|it| it.obstacle == Some(READ_TOO_EARLY)) else {
+            return Ok(());
+        };
+        if pipe.has_tripwire && ioctl_fionread(&pipe.reader) == Ok(0) {
+            return Err(Error::Final(READ_TOO_EARLY.into()));
+        }
+        Ok(self.go_on_from(0, None)?)
+    }
+
+    /// How far the model has read, if its steps have.
+    pub fn reading(&mut self) -> io::Result<Option<Reading>> {
+        let position = self.note_reading()?;
+        let head = self.bytes[..position.min(INPUT_HEAD_BYTES)].to_vec();
+        let reading = Reading { head, position: position as u64, is_exact: true };
+        Ok((self.read_by_steps.is_some() && position > self.taken_by_setup).then_some(reading))
+    }
+
+    /// Reads before the first commit may be part of each pass. Two commits after the last read show that the checkpoint is later.
+    fn is_idle(&self) -> bool {
+        let is_idle = |(first, last)| first > 0 && word(Word::Commits).load(Relaxed) >= last + 2;
+        !self.is_inherited && self.read_by_steps.is_some_and(is_idle)
+    }
+
     /// The model waits meanwhile. If it goes on from a checkpoint, the lines that its steps have read are not for it.
-    pub fn end_setup(&mut self, is_from_checkpoint: bool) -> crate::Result {
+    pub fn end_setup(&mut self, is_from_checkpoint: bool) -> Result {
         let position = self.note_reading()?;
         let has_read_steps_lines = if self.is_inherited {
             (1..=position as u64).contains(&word(Word::CommittedUnreadInput).load(Relaxed))
@@ -273,7 +363,7 @@ impl Feeder {
         };
         if is_from_checkpoint && has_read_steps_lines {
             // The checkpoint may already hold what those lines did.
-            return Err(crate::Error::Final(READ_IN_STEPS.into()));
+            return Err(Error::Final(READ_IN_STEPS.into()));
         }
         if self.read_by_steps.is_none() {
             self.taken_by_setup = self.taken;
@@ -285,23 +375,20 @@ impl Feeder {
         if !is_from_checkpoint || is_over || !self.is_inherited && position >= self.taken {
             return Ok(());
         }
-        // Reads before the first commit may be part of each pass. Two commits after the last read show that the checkpoint is later.
-        let is_idle = |(first, last)| first > 0 && word(Word::Commits).load(Relaxed) >= last + 2;
-        let is_idle = !self.is_inherited && self.read_by_steps.is_some_and(is_idle);
-        Ok(self.go_on_from_taken((!is_idle).then_some(READ_IN_STEPS))?)
+        Ok(self.go_on_from(self.taken, (!self.is_idle()).then_some(READ_IN_STEPS))?)
     }
 
     /// After the loop, the model reads on where the last pass that could read has stopped.
     pub fn end_loop(&mut self) -> io::Result<()> {
         let is_held_up = self.pipe.as_ref().is_some_and(|it| it.obstacle == Some(READ_IN_STEPS));
-        if is_held_up && !self.is_inherited { self.go_on_from_taken(None) } else { Ok(()) }
+        if is_held_up && !self.is_inherited { self.go_on_from(self.taken, None) } else { Ok(()) }
     }
 
-    fn go_on_from_taken(&mut self, obstacle: Option<&'static str>) -> io::Result<()> {
+    fn go_on_from(&mut self, position: usize, obstacle: Option<&'static str>) -> io::Result<()> {
         let Some(pipe) = &mut self.pipe else { return Ok(()) };
         let waiting = ioctl_fionread(&pipe.reader)?;
         pipe.reader.read_exact(&mut vec![0; waiting as usize])?;
-        (pipe.fed, pipe.obstacle, pipe.has_tripwire) = (self.taken, obstacle, false);
+        (pipe.fed, pipe.obstacle, pipe.has_tripwire) = (position, obstacle, false);
         Ok(())
     }
 }

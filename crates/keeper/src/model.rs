@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,12 +17,13 @@ use shoal::link::moves::{self, Plan};
 use shoal::link::page::{self, Welcome, Word};
 use shoal::link::{self, Request, shelf};
 use shoal::progress::ending::abort_status;
-use shoal_os::launch;
+use shoal_os::{launch, warden};
 use shoal_pmi::pmi1::StatusChannel;
 
 use crate::birth::Variables;
 use crate::input::Input;
 use crate::limits::STALL;
+use crate::pipes::Pipes;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Session, Stage};
 use crate::signals::Signals;
@@ -33,6 +35,18 @@ const LAUNCHERS_FILES: [&str; 3] = ["PMI_FD", "SHOAL_HANDOVER", "PMI_SHOAL_STATU
 pub fn withhold_launchers_files() {
     let number = |name| std::env::var(name).ok()?.split(':').next()?.parse().ok().filter(|&it| it > 2);
     LAUNCHERS_FILES.into_iter().filter_map(number).for_each(launch::keep_from_children);
+}
+
+static MARK: LazyLock<warden::Mark> = LazyLock::new(warden::Mark::choose);
+
+/// From now on nothing that a model starts runs without this keeper's lease, or outlives the keeper.
+pub fn post_warden() -> io::Result<()> {
+    warden::watch_models(link::lease(), page::word(Word::Model), *MARK).map(std::mem::forget)
+}
+
+/// For a job that ends in good order. What the model has left running is then its launcher's business.
+pub fn dismiss_warden() {
+    page::word(Word::Model).store(0, Relaxed);
 }
 
 /// Where the model is, as to the time in which it can be started again.
@@ -96,10 +110,14 @@ impl Model {
             .envs([StatusChannel::offer(their_pmi.as_fd())?])
             .stdin(input);
         launch::die_with_parent(&mut command);
+        MARK.give_to(&mut command);
         signals.relay.start_ignoring(&mut command);
+        let session = Session::new(pmi, comm.size(), comm.job().program().unwrap_or(0))?;
+        let child = command.spawn()?;
+        page::word(Word::Model).store(child.id().into(), Relaxed);
         Ok(Self {
-            session: Session::new(pmi, comm.size(), comm.job().program().unwrap_or(0))?,
-            pid: Pid::from_child(&command.spawn()?),
+            session,
+            pid: Pid::from_child(&child),
             name: format!("rank {} on node {}", comm.rank(), comm.node_name()),
             ending: None,
             link: Some(link),
@@ -156,7 +174,13 @@ impl Model {
     }
 
     /// Acts on what it has said on its link. If that `is_ready` and has nothing, the model has hung up.
-    pub fn listen(&mut self, is_ready: bool, input: &mut Input, signals: &mut Signals) -> crate::Result {
+    pub fn listen(
+        &mut self,
+        is_ready: bool,
+        input: &mut Input,
+        pipes: &Pipes,
+        signals: &mut Signals,
+    ) -> crate::Result {
         let mut has_heard = false;
         while let Some(socket) = &self.link
             && let Some((request, file)) = link::receive(socket)
@@ -174,6 +198,17 @@ impl Model {
                     }
                     let _ = link::send(socket, &(), None);
                     self.pid().into_iter().for_each(|pid| signals.pay(pid));
+                }
+                Request::ReachKeeper => {
+                    input.feeder().map_or(Ok(()), |feeder| feeder.reach_keeper())?;
+                    let _ = link::send(socket, &(), None);
+                }
+                Request::PipedReading => {
+                    let reading = input.feeder().map_or(Ok(None), |feeder| feeder.reading())?;
+                    let _ = link::send(socket, &reading, None);
+                }
+                Request::Objection { is_leaving } => {
+                    drop(link::send(socket, &input.objection(is_leaving).or(pipes.objection()), None))
                 }
                 Request::ReadySpares => drop(link::send(socket, &moves::ready_spares(), None)),
                 Request::PlanMove(plan) => self.plan = Some(plan),

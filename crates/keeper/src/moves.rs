@@ -6,6 +6,7 @@
 //! ```
 //!
 //! Nobody gives anything up before a vote has shown that all have what they need. So a move that meets a fault has not happened.
+//! But a recruit cannot become an idle spare again. So if keepers are lost, the survivors try once more, and their ranks come first.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal::link::moves::{self, Plan};
 use shoal::link::page::{Word, word};
 use shoal::progress::report;
-use shoal::{Communicator, FailureKind, Rank};
+use shoal::{Communicator, FailureKind, InPlace, Operation, Rank};
 
 use crate::handover::{self, Entries};
 use crate::limits::RESERVE_POLL;
@@ -35,6 +36,12 @@ pub struct Move<'job> {
 }
 
 impl Move<'_> {
+    /// Lets the reserve end. One that has lost power meanwhile would otherwise count towards every later majority.
+    fn dismiss_reserve(&self) {
+        self.farewell.revoke();
+        self.farewell.leave_out_the_silent();
+    }
+
     /// Whether it may yet be undone.
     pub fn is_open(&self) -> bool {
         self.is_open
@@ -121,30 +128,33 @@ impl<'job> Keeper<'job> {
     /// All members of `all` call it. It returns on those that have a rank afterwards, or on all with the reason why it has failed.
     fn exchange(
         &mut self,
-        all: Communicator<'job>,
+        mut all: Communicator<'job>,
         part: Part,
-        is_reversible: bool,
+        mut is_reversible: bool,
     ) -> shoal::Result<std::result::Result<(), String>> {
-        let (hooks, cause) = (self.hooks, &mut self.cause);
-        let prospect = self.post.during(None, || {
-            // Only the models that leave may have got to say why the pass ends.
-            reason::share(&all, cause).and_then(|()| prepare(&all, part, hooks)).inspect_err(|_| all.revoke())
-        });
-        let (failures, loss) =
-            self.post.during(None, || Voter { comm: &all, hooks }.any(prospect.is_err().into()))?;
-        let outcome = match (prospect, loss) {
-            (Ok(prospect), None) if failures == 0 => Ok(prospect),
-            (_, Some(loss)) => Err(loss.to_string()),
-            (Err(error), _) => Err(error.to_string()),
-            _ => Err("another keeper could not do its part".into()),
-        };
-        let Prospect { comm, farewell, has_arrived } = match outcome {
-            Ok(prospect) => prospect,
-            Err(why) => {
-                // Only a recovery excuses a lost recruit, which is in no other communicator. If this fails, so does the rebuild.
-                let _ = self.post.during(None, || gather_again(&all, hooks));
-                return Ok(Err(why));
+        let (hooks, has_recruits, mut has_lost) = (self.hooks, is_reversible, false);
+        let Prospect { comm, farewell, has_arrived } = loop {
+            let cause = &mut self.cause;
+            let prospect = self.post.during(None, || {
+                // Only the models that leave may have got to say why the pass ends.
+                let prospect = reason::share(&all, cause).and_then(|()| prepare(&all, part, has_lost, hooks));
+                prospect.inspect_err(|_| all.revoke())
+            });
+            let (failures, loss) =
+                self.post.during(None, || Voter { comm: &all, hooks }.any(prospect.is_err().into()))?;
+            let why = match (prospect, &loss) {
+                (Ok(prospect), None) if failures == 0 => break prospect,
+                (_, Some(loss)) => loss.to_string(),
+                (Err(error), _) => error.to_string(),
+                _ => "another keeper could not do its part".into(),
+            };
+            // Only a recovery excuses a lost recruit, which is in no other communicator. If this fails, so does the rebuild.
+            match self.post.during(None, || gather_again(&all, hooks)) {
+                Ok(survivors) if has_recruits && loss.is_some() => all = survivors,
+                _ => return Ok(Err(why)),
             }
+            reason::note(&mut self.cause, Reason::new(Kind::Loss, why));
+            (is_reversible, has_lost) = (false, true);
         };
         if comm.is_none() {
             self.comm.set_working(false);
@@ -159,6 +169,9 @@ impl<'job> Keeper<'job> {
         match (comm, part) {
             (Some(comm), _) => {
                 word(Word::HasWayBack).store(is_reversible.into(), Relaxed);
+                if !is_reversible {
+                    made.dismiss_reserve();
+                }
                 (self.comm, self.last_move) = (comm, Some(made));
             }
             (None, Part::Leaves(rank)) if is_reversible => self.wait_in_reserve(made, rank),
@@ -208,7 +221,7 @@ impl<'job> Keeper<'job> {
         }
         if let Some(last) = self.last_move.as_mut().filter(|it| it.is_open) {
             last.is_open = false;
-            last.farewell.revoke();
+            last.dismiss_reserve();
         }
     }
 }
@@ -226,20 +239,43 @@ fn gather_again<'job>(all: &Communicator<'job>, hooks: Hooks) -> shoal::Result<C
     Voter { comm: all, hooks }.through_outages(|| all.shrink())
 }
 
+/// The ranks that no member of `all` has.
+fn vacant_ranks(all: &Communicator, part: Part) -> Result<Vec<Rank>> {
+    let mut is_held = vec![0u8; all.working_ranks()];
+    if let Part::Keeps(rank) | Part::Leaves(rank) = part {
+        is_held[rank] = 1;
+    }
+    all.allreduce(InPlace, &mut is_held, Operation::Max)?;
+    Ok((0..is_held.len()).filter(|&rank| is_held[rank] == 0).collect())
+}
+
 /// Does all of an exchange that can fail. Only a keeper that has no rank yet loses anything from its shelf.
-fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<Prospect<'job>> {
+/// If it `has_lost` members, ranks leave only as far as recruits are left for them.
+fn prepare<'job>(
+    all: &Communicator<'job>,
+    part: Part,
+    has_lost: bool,
+    hooks: Hooks,
+) -> Result<Prospect<'job>> {
     let own = (!matches!(part, Part::Keeps(_))).then(|| (part, all.node_name().to_owned()));
-    let movers = Vec::from_iter(sharing::gather(all, own.as_ref())?);
-    let keeping = all.size() - movers.len();
-    let Some(pairs) = pair_off(&movers).filter(|pairs| keeping + pairs.len() == all.working_ranks()) else {
-        return Err(Error::Final("too few keepers are left to take the ranks".into()));
+    let movers = sharing::gather(all, own)?;
+    let vacant = if has_lost { vacant_ranks(all, part)? } else { Vec::new() };
+    let (keeping, pairs) = (all.size() - movers.len(), pair_off(&movers, &vacant));
+    let is_enough = match has_lost {
+        true => pairs.len() >= vacant.len(),
+        false => keeping + pairs.len() == all.working_ranks(),
     };
-    let (mut rank, mut has_arrived) = (if let Part::Keeps(rank) = part { Some(rank) } else { None }, false);
+    if !is_enough {
+        return Err(Error::Final("too few keepers are left to take the ranks".into()));
+    }
+    let mut rank = if let Part::Keeps(rank) | Part::Leaves(rank) = part { Some(rank) } else { None };
+    let mut has_arrived = false;
     for Pair { rank: moved, from, to } in pairs {
-        if from == all.rank() {
+        if from == Some(all.rank()) {
             handover::send(all, to, hooks)?;
+            rank = None;
         } else if to == all.rank() {
-            handover::replace_shelf(handover::receive(all, from)?)?;
+            handover::replace_shelf(from.map_or(Ok(Entries::new()), |from| handover::receive(all, from))?)?;
             (rank, has_arrived) = (Some(moved), true);
         }
     }
@@ -256,40 +292,45 @@ fn prepare<'job>(all: &Communicator<'job>, part: Part, hooks: Hooks) -> Result<P
 #[derive(Debug, PartialEq, Eq)]
 struct Pair {
     rank: Rank,
-    from: Rank,
+    /// `None` if that has been lost.
+    from: Option<Rank>,
     to: Rank,
 }
 
-/// Finds a taker for each rank that leaves. A recruit on a host that is being left gets none.
-fn pair_off(movers: &[(Rank, (Part, String))]) -> Option<Vec<Pair>> {
+/// Finds takers, as far as there are any: first for the `vacant` ranks, and then for those that leave.
+/// A recruit on a host that is being left gets none.
+fn pair_off(movers: &[(Rank, (Part, String))], vacant: &[Rank]) -> Vec<Pair> {
     let leavers = movers.iter().filter_map(|(from, (part, host))| match part {
         Part::Leaves(rank) => Some((*rank, *from, host)),
         _ => None,
     });
     let is_left = |host: &String| leavers.clone().any(|(.., left)| left == host);
     let mut recruits = movers.iter().filter(|(_, (part, host))| *part == Part::Takes(None) && !is_left(host));
-    let pair = |(rank, from, _)| {
+    let pair = |(rank, from)| {
         let returning = movers.iter().find(|(_, (part, _))| *part == Part::Takes(Some(rank)));
         Some(Pair { rank, from, to: returning.or_else(|| recruits.next())?.0 })
     };
-    leavers.clone().map(pair).collect()
+    let leaving = leavers.clone().map(|(rank, from, _)| (rank, Some(from)));
+    vacant.iter().map(|&rank| (rank, None)).chain(leaving).filter_map(pair).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn pairs(movers: &[(Part, &str)]) -> Option<Vec<[Rank; 3]>> {
+    fn pairs(movers: &[(Part, &str)], vacant: &[Rank]) -> Vec<(Rank, Option<Rank>, Rank)> {
         let movers = Vec::from_iter(movers.iter().map(|&(part, host)| (part, host.to_owned())).enumerate());
-        Some(pair_off(&movers)?.into_iter().map(|it| [it.rank, it.from, it.to]).collect())
+        pair_off(&movers, vacant).into_iter().map(|it| (it.rank, it.from, it.to)).collect()
     }
 
     #[test]
     fn a_rank_goes_to_a_recruit_on_another_host_or_back_to_its_own_keeper() {
         let (one, other, any) = ((Part::Leaves(4), "a"), (Part::Leaves(5), "a"), Part::Takes(None));
-        assert_eq!(pairs(&[one, other, (any, "a"), (any, "b"), (any, "c")]).unwrap(), [[4, 0, 3], [5, 1, 4]]);
-        assert_eq!(pairs(&[one, other, (any, "a"), (any, "b")]), None);
+        let movers = [one, other, (any, "a"), (any, "b"), (any, "c")];
+        assert_eq!(pairs(&movers, &[]), [(4, Some(0), 3), (5, Some(1), 4)]);
+        assert_eq!(pairs(&movers[..4], &[]), [(4, Some(0), 3)]);
+        assert_eq!(pairs(&movers, &[7]), [(7, None, 3), (4, Some(0), 4)]);
         let back = [(Part::Takes(Some(5)), "b"), (Part::Takes(Some(4)), "b"), one, other];
-        assert_eq!(pairs(&back).unwrap(), [[4, 2, 1], [5, 3, 0]]);
+        assert_eq!(pairs(&back, &[]), [(4, Some(2), 1), (5, Some(3), 0)]);
     }
 }

@@ -13,14 +13,15 @@ use std::{io, thread};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::process::Signal;
 use shoal::progress::ending;
-use shoal::{Communicator, Operation, link};
+use shoal::{Communicator, InPlace, Operation, link};
 use shoal_os::gate;
 use shoal_os::process::thread_with_stack;
 
 use crate::birth::Births;
-use crate::input::{Input, Recording};
+use crate::input::{Feeder, Input, Recording};
 use crate::limits::{ENDING_TIME, SAVING_TIME, STACK_BYTES, STALL_TICK};
 use crate::model::{Model, Phase};
+use crate::pipes::Pipes;
 use crate::reason::{self, Kind, Reason};
 use crate::server::{Pairs, Stage};
 use crate::signals::{self, Signals};
@@ -30,6 +31,7 @@ use crate::{Error, Hooks, Result, sharing};
 pub struct Post {
     pub model: Option<Model>,
     pub input: Input,
+    pub pipes: Pipes,
     pub signals: Signals,
     /// What the keeper itself has found wrong in this pass.
     pub finding: Option<Reason>,
@@ -54,7 +56,15 @@ fn ring(bell: &OwnedFd) {
 impl Post {
     pub fn new(input: Input, hooks: Hooks) -> io::Result<Self> {
         let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        Ok(Self { model: None, input, signals: Signals::catch()?, finding: None, hooks, bell })
+        Ok(Self {
+            model: None,
+            input,
+            pipes: Pipes::own(),
+            signals: Signals::catch()?,
+            finding: None,
+            hooks,
+            bell,
+        })
     }
 
     /// Sleeps until something happens, or until `deadline`, and attends to it.
@@ -64,7 +74,8 @@ impl Post {
         let deadline = deadline.into_iter().chain(tick).min();
         let model = self.model.as_ref();
         let is_fed = model.is_some_and(|it| it.ending.is_none()) && self.finding.is_none();
-        let feeding = self.input.feeder().filter(|_| is_fed).and_then(|it| it.interest());
+        let feeders = self.input.feeder().into_iter().chain(&mut self.pipes.tripwire);
+        let feeding = feeders.filter(|_| is_fed).filter_map(|it| Feeder::interest(it));
         let readable = [
             model.and_then(|it| it.link.as_ref().map(AsFd::as_fd)),
             model.and_then(|it| it.session.file()),
@@ -86,6 +97,10 @@ impl Post {
         if self.signals.pass_on(self.model.as_ref().and_then(Model::pid)) {
             (self.hooks.start_saving)();
         }
+        if self.signals.has_had_last_call {
+            self.kill_model();
+            crate::ending::answer_last_call(self.hooks);
+        }
         if let Err(error) = self.serve(is_link_ready) {
             reason::note(&mut self.finding, error.into());
         }
@@ -99,8 +114,8 @@ impl Post {
         if model.session.wants_flush {
             model.session.give_receipt(ending::await_output());
         }
-        let fed = self.input.feeder().map_or(Ok(()), |feeder| feeder.feed());
-        model.listen(is_link_ready, &mut self.input, &mut self.signals)?;
+        let fed = self.input.feeder().into_iter().chain(&mut self.pipes.tripwire).try_for_each(Feeder::feed);
+        model.listen(is_link_ready, &mut self.input, &self.pipes, &mut self.signals)?;
         fed
     }
 
@@ -185,12 +200,7 @@ impl Post {
         let (is_absent, pairs) = (model.is_absent(), model.session.news());
         let input =
             (comm.rank() == 0).then(|| self.input.record()).transpose()?.filter(|it| *it != births.input);
-        let own: Option<(Pairs, Option<Recording>)> =
-            (!pairs.is_empty() || input.is_some()).then_some((pairs, input));
-        let (absent, news) = self.during(Some(comm), || -> Result<_> {
-            let absent = comm.allreduce_one(usize::from(is_absent), Operation::Sum)?;
-            Ok((absent, sharing::gather(comm, own.as_ref())?))
-        })?;
+        let (absent, news, input) = self.during(Some(comm), || share_news(comm, is_absent, pairs, input))?;
         if absent == comm.size() && may_be_absent {
             return Ok(Some(Outcome::Done));
         } else if is_absent {
@@ -201,13 +211,11 @@ impl Post {
         } else if absent > 0 {
             return Ok(Some(Outcome::Vote));
         }
-        let mut all = Pairs::new();
-        for (_, (pairs, input)) in news {
-            all.extend(pairs);
-            births.input = input.unwrap_or(std::mem::take(&mut births.input));
+        if let Some(input) = input {
+            births.input = input;
         }
         let model = self.model.as_mut().expect("it is at the fence");
-        model.session.release(all);
+        model.session.release(news);
         if model.session.stage == Stage::Running {
             ending::tell_of_models_start();
         }
@@ -268,4 +276,32 @@ impl Post {
     pub fn refuse(&mut self, text: String) {
         reason::note(&mut self.finding, Reason::new(Kind::Refusal, text));
     }
+}
+
+/// The collective part of a fence. Returns how many models are absent, the pairs that this one may ask for, and rank 0's `input`.
+///
+/// A model reads what rank 0 has put. It reads what the others have put only at a fence for which it has put something too, as
+/// the leader of each node does.
+fn share_news(
+    comm: &Communicator,
+    is_absent: bool,
+    pairs: Pairs,
+    input: Option<Recording>,
+) -> Result<(usize, Pairs, Option<Recording>)> {
+    let (is_first, has_put) = (comm.rank() == 0, !pairs.is_empty());
+    let mut counts =
+        [is_absent, is_first && (has_put || input.is_some()), !is_first && has_put].map(usize::from);
+    comm.allreduce(InPlace, &mut counts, Operation::Sum)?;
+    let [absent, first_has_news, others_with_news] = counts;
+    let (mut news, input) = match first_has_news {
+        0 => (Pairs::new(), None),
+        _ => sharing::broadcast(comm, &(pairs.clone(), input), 0)?,
+    };
+    if others_with_news > 0 {
+        let members = sharing::ranks_where(comm, has_put)?;
+        if has_put {
+            news = sharing::gather_among(comm, &members, pairs)?.concat();
+        }
+    }
+    Ok((absent, news, input))
 }

@@ -1,7 +1,7 @@
 //! Starting an unchanged model again, which goes on from restart files of its own: `SHOAL_RESTARTS` and `SHOAL_BEFORE_RESTART`.
 //!
 //! Between two starts of the model, rank 0's keeper runs the user's *hook* to its end once. A further fault before the next start
-//! is part of the same restart. Only if that takes rank 0's keeper before it has reported is the hook begun again, on the spare.
+//! is part of the same restart. The hook is begun again only if rank 0's keeper loses its lease meanwhile, or is replaced.
 
 use std::io::Write;
 use std::process::Command;
@@ -32,8 +32,8 @@ pub fn restarts() -> Option<u32> {
 /// What all keepers know of the restarts so far.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Tally {
-    /// By this a hook tells the job's restart files from older ones.
-    job_start: SystemTime,
+    /// By this a hook tells the job's restart files from older ones. It counts from 1970.
+    job_start: Duration,
     /// How many starts of the model have ended in a fault.
     pub restarts: u32,
     /// The hook has not succeeded since the last of those.
@@ -42,7 +42,8 @@ pub struct Tally {
 
 impl Default for Tally {
     fn default() -> Self {
-        Self { job_start: SystemTime::now(), restarts: 0, is_hook_due: false }
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self { job_start: SETTINGS.job_start.unwrap_or_else(now), restarts: 0, is_hook_due: false }
     }
 }
 
@@ -65,8 +66,7 @@ impl Tally {
         let is_ranks =
             |name: &[u8]| [&b"PMI_"[..], b"PMIX_", b"SHOAL_"].iter().any(|it| name.starts_with(it));
         variables.retain(|name, _| !is_ranks(name.as_encoded_bytes()));
-        let start = self.job_start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        variables.insert("SHOAL_JOB_START".into(), format!("{:.3}", start.as_secs_f64()).into());
+        variables.insert("SHOAL_JOB_START".into(), format!("{:.3}", self.job_start.as_secs_f64()).into());
         SETTINGS.before_restart.as_deref().map_or(Ok(()), |hook| run(hook, variables))
     }
 }
@@ -75,30 +75,38 @@ impl Tally {
 const ON_CUE: &str = r#"read -r _ && exec /bin/sh -c "$0" < /dev/null"#;
 
 fn run(hook: &str, variables: Variables) -> Result {
-    let (their_cue, mut cue) = std::io::pipe()?;
-    let mut command = Command::new("/bin/sh");
-    command.args(["-c", ON_CUE, hook]).env_clear().envs(variables).stdin(their_cue);
-    let _lifeline = launch::start_on_lifeline(&mut command)?;
     let failed = |how| Error::Final(format!("the command before the restart, `{hook}`, {how}"));
-    let mut shell = command.spawn().map_err(|cause| failed(format!("cannot start: {cause}")))?;
-    let group = Pid::from_child(&shell);
-    let outcome =
-        Warden::start(group, link::lease()).and_then(|_warden| writeln!(cue).map(|()| await_end(group)));
-    // The shell has not been reaped, so the number is still its own.
-    let _ = kill_process_group(group, Signal::KILL);
-    let status = shell.wait()?;
-    match outcome? {
-        Ok(()) if status.success() => Ok(()),
-        Ok(()) => Err(failed(format!("has failed ({status})"))),
-        Err(why) => Err(failed(format!("was killed, since {why}"))),
+    let has_lease = || u128::from(link::lease().load(SeqCst)) > gate::now().as_nanos();
+    loop {
+        await_until(has_lease).map_err(|why| failed(format!("was not run, since {why}")))?;
+        let (their_cue, mut cue) = std::io::pipe()?;
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", ON_CUE, hook]).env_clear().envs(&variables).stdin(their_cue);
+        let lifeline = launch::start_on_lifeline(&mut command)?;
+        let mut shell = command.spawn().map_err(|cause| failed(format!("cannot start: {cause}")))?;
+        let group = Pid::from_child(&shell);
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let outcome = Warden::start(lifeline, link::lease()).and_then(|warden| {
+            writeln!(cue)?;
+            Ok(await_until(|| !matches!(waitid(WaitId::Pid(group), options), Ok(None)))
+                .map(|()| warden.has_let_go()))
+        });
+        // The shell has not been reaped, so the number is still its own.
+        let _ = kill_process_group(group, Signal::KILL);
+        let status = shell.wait()?;
+        match outcome? {
+            Ok(_) if status.success() => return Ok(()),
+            Ok(true) => {}
+            Ok(false) => return Err(failed(format!("has failed ({status})"))),
+            Err(why) => return Err(failed(format!("was killed, since {why}"))),
+        }
     }
 }
 
 /// An error says why the wait was given up. A suspension uses none of the time.
-fn await_end(shell: Pid) -> std::result::Result<(), &'static str> {
+fn await_until(holds: impl Fn() -> bool) -> std::result::Result<(), &'static str> {
     let mut waited = Duration::ZERO;
-    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    while let Ok(None) = waitid(WaitId::Pid(shell), options) {
+    while !holds() {
         if link::lease().load(SeqCst) == gate::EVICTED {
             return Err("the job has gone on without this rank");
         } else if signals::is_ordered_to_end() {

@@ -2,11 +2,11 @@
  * See src/sentinel.rs. Its global names are weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
-void mpi_shoal_note_flags(const void *address), mpi_shoal_note_matches_extended(void);
+void mpi_shoal_note_flags(const void *address), mpi_shoal_note_matches_extended(void), mpi_shoal_note_single_reals(void);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
-/* Only the modules that are found without the plug-in have this block. See src/kinds.rs. */
+/* Only the modules that are found without the plug-in have this block. So have another compiler's, unless mpifort sees the flags. See src/kinds.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_unknown_flags_[];
 
 static void *pack(void *array) { return mpi_shoal_pack(array); }
@@ -25,6 +25,9 @@ __attribute__((weak, visibility("hidden"))) extern char shoal_bare_sizeof_[];
 
 /* The plug-in gives this one to a file that has real(10) and calls MPI_Type_match_size. See src/format.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_matches_extended_[];
+
+/* And this one to a file that has real(4) under -fdefault-real-8. See src/default_real.rs. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_single_reals_[];
 
 /* The modules for another compiler than gfortran replace this. See src/dialect.rs.
  * It is defined, since in a library gold gives a hidden function that is missing an address. */
@@ -58,6 +61,8 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_bare_sizeof();
     if (shoal_matches_extended_)
         mpi_shoal_note_matches_extended();
+    if (shoal_single_reals_)
+        mpi_shoal_note_single_reals();
 
     /* Otherwise the compiler takes an alias for its target. */
     void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack, shoal_own_pack, shoal_own_unpack};

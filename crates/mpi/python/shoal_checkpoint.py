@@ -1,5 +1,7 @@
 """Shoal's resilient loop and its checkpoints, for programs that use mpi4py. See docs/recovery.md."""
 
+from __future__ import annotations
+
 import contextlib
 import ctypes
 import dis
@@ -11,23 +13,27 @@ import traceback
 from array import ArrayType
 from collections.abc import Callable, Iterator
 from types import FrameType
-from typing import Any, TypeVar
-
-from mpi4py import MPI
+from typing import TYPE_CHECKING, Any, TypeVar
 
 __all__ = ["commit", "depend_on", "protect", "run_resilient", "sync", "wait"]
 
 T = TypeVar("T")
 
-# Through mpi4py's own module, so that it is the MPI library which that is linked with.
-_library = ctypes.CDLL(MPI.__file__)
+# A model's own children inherit the variable that names its keeper. A worker of `multiprocessing` imports the script again.
+_IS_RANK = os.environ.get("PMI_SHOAL_KEEPER", f"{os.getppid()}:").startswith(f"{os.getppid()}:")
+if _IS_RANK or TYPE_CHECKING:
+    from mpi4py import MPI
+
+    # Through mpi4py's own module, so that it is the MPI library which that is linked with.
+    _library = ctypes.CDLL(MPI.__file__)
+
 # These keep each array alive and in place while the library has the address: the NumPy array that owns it, or else a view.
 _owners: dict[str, Any] = {}
-# The type of each name's elements, and whether they lie in Fortran's order. A checkpoint has only their bytes.
+# The type of each name's elements, and whether they lie in Fortran's order. A restore brings back only their bytes.
 _types: dict[str, Any] = {}
 _orders: dict[str, bool] = {}
-# The address and the size of each array that a variable of its name held when it was protected.
-_variables: dict[str, tuple[int, int]] = {}
+# The address and the size of each array that a variable of its name held when it was protected, and where that variable was.
+_variables: dict[str, tuple[tuple[int, int], set[Any]]] = {}
 # The modules that have been looked at, and the folders of those that are not the program's own.
 _modules: set[str] = set()
 _INSTALLED = tuple(os.path.join(sysconfig.get_path(name), "") for name in ("stdlib", "purelib", "platlib"))
@@ -41,7 +47,8 @@ def _check(code: int) -> None:
 
 
 # This process becomes the keeper, and starts the script again. There the call returns at once.
-_check(_library.MPIX_Enter_keeper())
+if _IS_RANK:
+    _check(_library.MPIX_Enter_keeper())
 
 
 def run_resilient(model: Callable[[], T]) -> T:
@@ -49,6 +56,8 @@ def run_resilient(model: Callable[[], T]) -> T:
 
     A fault may raise MPI.Exception in it first, which it should let pass. Any other exception ends the job.
     """
+    if not _IS_RANK:
+        raise RuntimeError("a rank has started this process, so it cannot have a resilient loop of its own")
     results: list[T] = []
 
     def run_pass(_context: int | None) -> int:
@@ -98,6 +107,14 @@ def _check_layout(name: str, array: Any) -> None:
         raise ValueError(f"the array {name} has changed its order in memory; protect a copy with order='{order}'")
 
 
+def _note_layout(name: str, array: Any) -> None:
+    """Has checkpoints say how the array lies in its bytes. The job ends if the one that has restored it says otherwise."""
+    if array.size:
+        _library.MPIX_Adapter_note_layout(name.encode(), b"type", str(array.dtype).encode())
+    if array.flags.f_contiguous != array.flags.c_contiguous:
+        _library.MPIX_Adapter_note_layout(name.encode(), b"order", b"F" if array.flags.f_contiguous else b"C")
+
+
 def _is_numpy(array: Any) -> bool:
     return isinstance(array, getattr(sys.modules.get("numpy"), "ndarray", ()))
 
@@ -122,25 +139,26 @@ def _references(**arguments: Any) -> int:
     return sys.getrefcount(arguments["unshared"])
 
 
-def _scopes(frame: FrameType | None) -> Iterator[Any]:
-    """The variables of the model's calls in progress, and the attributes and entries of what those hold."""
+def _scopes(frame: FrameType | None) -> Iterator[tuple[Any, Any]]:
+    """The variables of the model's calls in progress, and the attributes and entries of what those hold.
+
+    Each comes after what tells it from the others, and keeps nothing alive: a function's code, or an object's id.
+    """
     while frame and frame.f_globals is not globals():
-        for scope in (frame.f_locals, frame.f_globals):
-            yield scope
+        for home, scope in ((frame.f_code, frame.f_locals), (id(frame.f_globals), frame.f_globals)):
+            yield home, scope
             for value in list(scope.values()):
                 with contextlib.suppress(AttributeError):
-                    yield value if type(value) is dict else object.__getattribute__(value, "__dict__")
+                    yield id(value), value if type(value) is dict else object.__getattribute__(value, "__dict__")
         frame = frame.f_back
 
 
-def _places(name: str, scopes: list[Any]) -> set[tuple[int, int]]:
-    """The address and the size of each array that goes by this name in the program."""
-    places = set()
-    for value in (scope[name] for scope in scopes if name in scope):
+def _places(name: str, scopes: list[tuple[Any, Any]]) -> Iterator[tuple[Any, tuple[int, int]]]:
+    """The scope, and the address and the size, of each array that goes by this name in the program."""
+    for home, value in ((home, scope[name]) for home, scope in scopes if name in scope):
         with contextlib.suppress(TypeError, ValueError, BufferError):
             view = MPI.buffer.frombuffer(value, readonly=False)
-            places.add((view.address, view.nbytes))
-    return places
+            yield home, (view.address, view.nbytes)
 
 
 def _held(arrays: dict[str, Any], caller: FrameType) -> set[str]:
@@ -161,17 +179,24 @@ def _protect(arrays: dict[str, Any], held: set[str], scopes: list[Any]) -> None:
                 datatype = MPI.Datatype.fromcode(array.dtype.char)
         start, count = ctypes.c_void_p(view.address), ctypes.c_int64(view.nbytes // datatype.size)
         _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(datatype.handle)))
+        if _is_numpy(array):
+            _note_layout(name, array)
         # An empty array that was made just for this call stands for None.
         _owners[name] = _owner(array, view) if view.nbytes or name in held else view
         _variables.pop(name, None)
-        if view.nbytes and (view.address, view.nbytes) in _places(name, scopes):
-            _variables[name] = (view.address, view.nbytes)
+        place = (view.address, view.nbytes)
+        if view.nbytes and (homes := {home for home, other in _places(name, scopes) if other == place}):
+            _variables[name] = (place, homes)
 
 
 def _is_replaced(name: str, scopes: list[Any]) -> bool:
     """Whether the variable that held the array now holds another of its size, as after a swap."""
-    places = _places(name, scopes)
-    return _variables[name] not in places and any(size == _variables[name][1] for _, size in places)
+    place, homes = _variables[name]
+    places = list(_places(name, scopes))
+    # A function may have returned it to a variable of the same name.
+    holders = {home for home, other in places if other == place}
+    homes |= holders
+    return not holders and any(home in homes and other[1] == place[1] for home, other in places)
 
 
 def protect(**arrays: Any) -> None:

@@ -13,8 +13,11 @@ _exact_sum.argtypes = ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p, ctypes.P
 
 
 def exact_sum(terms: Any, comm: MPI.Intracomm = MPI.COMM_WORLD) -> float:
-    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. Any but a C-ordered one is copied."""
-    view = memoryview(terms)
+    """Collective. Adds the arrays of doubles of all ranks exactly, and rounds once. Any but a C-ordered one is copied.
+
+    A masked array's masked cells are left out, as its own `sum` leaves them out.
+    """
+    view = memoryview(terms.compressed() if hasattr(type(terms), "mask") else terms)
     if view.format not in ("d", "@d", "=d", "<d"):
         raise TypeError(f"exact_sum takes an array of doubles, and this one has the format {view.format!r}")
     data = MPI.buffer.frombuffer(view if view.c_contiguous else view.tobytes("A"), readonly=True)

@@ -27,7 +27,6 @@ unsafe impl Sync for Address {}
 
 impl Address {
     pub const NULL: Self = Self(ptr::null_mut());
-    pub const IN_PLACE: Self = Self(ptr::without_provenance_mut(1));
 
     /// For handing to the program.
     pub fn of<T>(pointer: *const T) -> Self {

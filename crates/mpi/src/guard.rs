@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use shoal::link;
 use shoal::raw::{Missed, Purpose};
 use shoal_os::descriptor::LOST;
+use shoal_os::gate;
 use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
@@ -106,12 +107,16 @@ pub fn call_or_reject(
     reject: impl Fn(),
 ) -> c_int {
     let uncancellable = if entry.cancellable { None } else { init::put_off_cancellation() };
+    gate::enter_call();
     let result = match admit(entry, owner) {
         Ok(()) => with_pinned(owner, work),
         refusal => refusal,
     };
     match result {
-        Ok(()) => SUCCESS,
+        Ok(()) => {
+            gate::leave_call(false);
+            SUCCESS
+        }
         Err(error) => raise(entry, owner, error, &reject, uncancellable),
     }
 }
@@ -120,6 +125,9 @@ pub fn call_or_reject(
 fn admit(entry: &Entry, owner: Owner) -> Result {
     if !entry.anytime {
         init::get()?;
+    }
+    if entry.as_missed().is_some_and(|it| !matches!(it, Missed::Collective)) {
+        init::raise_gate()?;
     }
     if entry.may_hear_from_some() {
         young_windows::note_news();
@@ -196,6 +204,7 @@ fn raise(
     uncancellable: Option<Uncancellable>,
 ) -> c_int {
     if entry.unhandled || error.cause() == Cause::Interruption {
+        gate::leave_call(false);
         return error.class();
     }
     let mut uncancellable = uncancellable.or_else(init::put_off_cancellation);
@@ -222,7 +231,9 @@ fn raise(
         comm.reject();
     }
     let code = error.code();
+    gate::leave_call(error.failure().is_some());
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code }, &mut uncancellable);
+    crate::io::set_errno(error.class());
     code
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering};
 
 use shoal_os::BiasedMutex;
 
-use crate::abi::ERR_NO_MEM;
+use crate::abi::{Datatype, ERR_NO_MEM};
 use crate::error::{Error, Result, fail};
 use crate::foreign;
 use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS, RESTING_SLOTS_BYTES};
@@ -37,6 +37,20 @@ pub fn to_int(handle: impl Handle) -> c_int {
 
 pub fn from_int<H: Handle>(integer: c_int) -> H {
     H::from_bits(integer as usize)
+}
+
+/// Under `-fdefault-real-8`, Fortran's `MPI_REAL` and its kin are numbers that only its bindings can resolve.
+pub fn type_from_int(integer: c_int) -> Datatype {
+    const PROMOTED: std::ops::Range<c_int> = 0x300..0x400;
+    // SAFETY: the names end in a zero, nothing is loaded, and that is the function's type.
+    let resolver = || unsafe {
+        let bindings = libc::dlopen(c"libmpi_fortran.so.1".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        let function =
+            (!bindings.is_null()).then(|| libc::dlsym(bindings, c"mpi_shoal_resolve_datatype".as_ptr()));
+        std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn(usize) -> usize>>(function?)
+    };
+    let resolve = PROMOTED.contains(&integer).then(resolver).flatten();
+    resolve.map_or(from_int(integer), |resolve| Datatype::from_bits(resolve(integer as usize)))
 }
 
 /// The error for a handle that stands for no object. `may_be_stale` says that it may once have.

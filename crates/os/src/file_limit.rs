@@ -68,6 +68,14 @@ pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
     })
 }
 
+/// Lets `call` use the number of a [copy](copy_above_limit).
+pub fn above_limit<T>(call: impl FnOnce() -> T) -> Option<T> {
+    with_signals_blocked(|| {
+        let _owned = OWNED.lock().ok()?;
+        with_limit_raised(read_limit()?, call)
+    })
+}
+
 fn step(limit: rlimit) -> u64 {
     ceiling(limit).div_ceil(LOWERED_ONE_IN).max(2)
 }

@@ -99,13 +99,6 @@ pub fn unblock(signals: &[i32]) {
     }
 }
 
-/// Whether a blocked signal has come.
-pub fn is_pending(signal: i32) -> bool {
-    let mut set = MaybeUninit::<libc::sigset_t>::zeroed();
-    // SAFETY: zeroes are the empty set, and the calls use nothing else.
-    unsafe { libc::sigpending(set.as_mut_ptr()) == 0 && libc::sigismember(set.as_ptr(), signal) == 1 }
-}
-
 /// Has the child start with no signal blocked.
 pub fn start_unblocked(command: &mut Command) {
     // SAFETY: zeroes are the empty set. Between fork and exec this makes one system call, and neither allocates nor locks.

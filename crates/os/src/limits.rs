@@ -56,9 +56,6 @@ pub const MARKED_WORDS: usize = 128 << 10;
 /// What replaces both once the other ranks have been told of an abort. It leaves a second for saving before a launcher kills.
 pub const EXTENDED_WRITER_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// How many of the library's own threads can be told from the program's. A rank has a few.
-pub const LIBRARY_THREADS: usize = 64;
-
 /// A list of loaded objects that is longer than this is taken to be damaged.
 pub const LISTED_OBJECTS: usize = 1 << 16;
 
@@ -108,8 +105,8 @@ pub const GATE_POLL: Duration = Duration::from_millis(20);
 /// So many threads may start between two of the gate's looks, and still be held at once. Any more are held at its next look.
 pub const SPARE_TIMERS: usize = 64;
 
-/// The gate's thread allocates nothing for up to so many threads. Only the room that is used takes memory.
-pub const GATE_THREADS: usize = 1 << 15;
+/// The gate's thread allocates nothing for up to so many threads. Their room counts against every gated rank's heap.
+pub const GATE_THREADS: usize = 1 << 12;
 
 /// The gate's thread may have to take leave of a launcher.
 pub const GATE_STACK_BYTES: usize = 256 << 10;
@@ -128,3 +125,18 @@ pub const HUGE_PAGE_TURN: Duration = Duration::from_millis(5);
 
 /// How many large buffers are remembered, in order to see which come again.
 pub const RECURRING_BUFFERS: usize = 64;
+
+/// A sender that goes through all of a task's processes may come to the sentinel so much later than to the task.
+pub const SIGNAL_LAG: Duration = Duration::from_millis(200);
+
+/// A sentinel that has not answered by then is taken to have missed the signal.
+pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_secs(3);
+
+/// A lease that has less left is failing, since a healthy one has over 2 s. A rank that polls at least so often is in a call when it ends.
+pub const FAILING_LEASE: Duration = Duration::from_millis(1500);
+
+/// A rank that was left out and has a thread at its gate ends so much later. Its other threads may be reporting their errors.
+pub const EVICTION_GRACE: Duration = Duration::from_secs(3);
+
+/// One whose threads still compute gets so long to reach a call. It might be waiting for a signal that it will never get.
+pub const LEASH_TIME: Duration = Duration::from_secs(10);

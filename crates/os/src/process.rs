@@ -2,20 +2,43 @@
 
 use std::cell::Cell;
 use std::mem::{self, MaybeUninit};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, iter};
 
-use crate::limits::{EXTENDED_WRITER_TIMEOUT, LIBRARY_THREADS};
+use crate::limits::EXTENDED_WRITER_TIMEOUT;
 
-/// The kernel's numbers for the library's own threads, with 0 for a free place.
-static THREAD_IDS: [AtomicI32; LIBRARY_THREADS] = [const { AtomicI32::new(0) }; LIBRARY_THREADS];
+static THREAD_IDS: ThreadIds = ThreadIds::new();
 static IS_WRITER_TIMEOUT_EXTENDED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_PROGRAM_THREAD: Cell<bool> = const { Cell::new(true) };
+}
+
+/// The kernel's numbers for the library's own threads, with 0 for a free place. Each open file can have threads, so the list
+/// grows. It never shrinks, and so a signal handler may read it.
+struct ThreadIds {
+    places: [AtomicI32; 64],
+    more: OnceLock<Box<ThreadIds>>,
+}
+
+impl ThreadIds {
+    const fn new() -> Self {
+        Self { places: [const { AtomicI32::new(0) }; 64], more: OnceLock::new() }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &AtomicI32> {
+        iter::successors(Some(self), |it| it.more.get().map(Box::as_ref)).flat_map(|it| &it.places)
+    }
+
+    fn add(&self, id: i32) {
+        if !self.places.iter().any(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok()) {
+            self.more.get_or_init(|| Box::new(Self::new())).add(id);
+        }
+    }
 }
 
 /// A range of addresses, laid out as the kernel's `iovec`.
@@ -107,8 +130,7 @@ pub fn spawn_library_thread(
     body: impl FnOnce() + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     let counted = move || {
-        let id = rustix::thread::gettid().as_raw_nonzero().get();
-        THREAD_IDS.iter().any(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok());
+        THREAD_IDS.add(rustix::thread::gettid().as_raw_nonzero().get());
         IS_PROGRAM_THREAD.set(false);
         body();
         disown_this_thread();
@@ -260,4 +282,58 @@ pub fn start_time(process: &str) -> Option<std::time::SystemTime> {
     let after_boot = Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32;
     let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
     Some(std::time::SystemTime::now() - uptime.saturating_sub(after_boot))
+}
+
+/// The name of a process, which is named as in `/proc`. A node may hide root's processes, but the parent of Slurm's task is its daemon.
+pub fn name(process: &str) -> String {
+    let is_slurms = || {
+        let task = std::env::var("SLURM_TASK_PID").unwrap_or_default();
+        let own = lineage().map(|it| if it == "self" { std::process::id().to_string() } else { it });
+        own.skip_while(|it| *it != task).nth(1).is_some_and(|daemon| daemon == process)
+    };
+    match fs::read_to_string(format!("/proc/{process}/comm")) {
+        Ok(name) => name.trim().into(),
+        Err(_) if is_slurms() => "slurmstepd".into(),
+        Err(_) => String::new(),
+    }
+}
+
+/// For a child that has been cloned to stand by, and must keep none of its parent's pipes open. It allocates nothing.
+pub(crate) fn close_all_but(kept: &impl std::os::fd::AsRawFd) {
+    let kept = kept.as_raw_fd();
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(0) as i32;
+    for range in [0..kept, kept + 1..i32::MAX].into_iter().filter(|it| !it.is_empty()) {
+        // SAFETY: the caller uses no other descriptor. Linux has the first call since 5.9.
+        unsafe {
+            if libc::syscall(libc::SYS_close_range, range.start, range.end - 1, 0) != 0 {
+                (range.start..range.end.min(limit)).for_each(|it| _ = libc::syscall(libc::SYS_close, it));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier};
+
+    use super::*;
+
+    #[test]
+    fn any_number_of_threads_are_known_to_be_the_librarys() {
+        const THREADS: usize = 200;
+        let all_run = Arc::new(Barrier::new(THREADS));
+        let start = |_| {
+            let all_run = all_run.clone();
+            let check = move || {
+                all_run.wait();
+                let is_known = is_library_thread(rustix::thread::gettid().as_raw_pid());
+                all_run.wait();
+                assert!(is_known);
+            };
+            spawn_library_thread("test", 64 << 10, check).unwrap()
+        };
+        for thread in Vec::from_iter((0..THREADS).map(start)) {
+            thread.join().unwrap();
+        }
+    }
 }

@@ -160,6 +160,12 @@ pub(crate) fn await_posted(steps: &mut Vec<Step>) {
     }
 }
 
+/// The tag of a message between ranks that trade both empty and full ones. An empty one takes the small lane, and may
+/// overtake a full one.
+pub(crate) fn tag_for(bytes: usize) -> u8 {
+    u8::from(bytes == 0)
+}
+
 /// Appends a copy, as a longer row or one more row of the previous step where that is possible. So an
 /// algorithm can speak of single blocks, and regular placements still take a step or two.
 pub(crate) fn copy(steps: &mut Vec<Step>, from: BufferOffset, to: BufferOffset, bytes: usize) {

@@ -146,6 +146,7 @@ impl Hierarchical {
             let peers = round.targets.len().max(round.parts.len() - 1);
             cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
             cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
+            cost.peers = (cost.peers + peers).min(layout.nodes() - 1);
             cost.time_ns += peers / PEERS_PER_HOP * machine.hop_ns;
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
             (known, unmerged_bytes, last_bytes) = (round.span(), all_bytes, received_bytes);

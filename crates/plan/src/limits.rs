@@ -86,7 +86,8 @@ pub(crate) const FETCH_BYTES: usize = 256 << 10;
 /// the longest of all their queues. See journal/forecast.md.
 pub(crate) const TRANSPOSE_WINDOW_BYTES: usize = 4 << 20;
 
-/// The most ranks, or in an allgather nodes, among which an algorithm that connects every pair may be chosen unasked.
+/// The most other nodes that each node may talk to before that counts against a plan. Also the most ranks among which one
+/// that connects every pair of ranks may be chosen unasked.
 pub(crate) const DIRECT_PEERS: usize = 256;
 
 /// The least of a value that is worth another rank's help to combine.

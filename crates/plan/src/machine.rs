@@ -3,7 +3,7 @@
 //! It is all in integers. In floating point, ranks whose programs had set different rounding modes would break
 //! a tie differently, run different algorithms and wait for each other for ever.
 
-use crate::limits::{LINE_BYTES, MESSAGE_BYTES, TRANSPOSE_RING_BYTES};
+use crate::limits::{DIRECT_PEERS, LINE_BYTES, MESSAGE_BYTES, TRANSPOSE_RING_BYTES};
 
 /// The parameters of links and cores. Every member of a communicator must hold the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +94,10 @@ const HARDWARE_HOP_NS: usize = 100_000;
 /// A tunnel that start-up found idle is busy in a step. So each message is charged at least one part in this many of the
 /// software's time, up to [`HARDWARE_HOP_NS`].
 const CARRIED_PER_HOP: usize = 16;
+
+/// A plan with [too many peers](Cost::has_too_many_peers) wins only if it is so many times as quick as any other. Opening all
+/// pairs among hundreds of nodes takes seconds, and every later stall sets off repairs on each. See journal/few-peers.md.
+const ALL_PAIRS_WEIGHT: usize = 8;
 
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
@@ -328,6 +332,20 @@ pub struct Cost {
     pub hops: usize,
     /// What crosses the busiest link, one way.
     pub link_bytes: usize,
+    /// How many other nodes a node talks to. The root's may talk to more.
+    pub peers: usize,
     /// From the last rank's entry to the last rank's return, less what the next call would overlap.
     pub time_ns: usize,
+}
+
+impl Cost {
+    /// Whether nodes need so many connections that this counts against the plan.
+    pub fn has_too_many_peers(self) -> bool {
+        self.peers > DIRECT_PEERS
+    }
+
+    /// What the choice goes by: the time, or a multiple of it for a plan with too many peers.
+    pub(crate) fn weight(self) -> usize {
+        self.time_ns.saturating_mul(if self.has_too_many_peers() { ALL_PAIRS_WEIGHT } else { 1 })
+    }
 }

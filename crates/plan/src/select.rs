@@ -46,7 +46,12 @@ pub fn are_parameters(text: &str) -> bool {
     let keys: Option<Vec<&str>> = text.split(',').map(key).collect();
     matches!(
         keys.as_deref(),
-        Some(["radix", "leaders" | "chunks"] | ["copies", "banded"] | ["radix" | "copies" | "chunks"])
+        Some(
+            ["radix", "leaders", "chunks"]
+                | ["radix", "leaders" | "chunks"]
+                | ["copies", "banded"]
+                | ["radix" | "copies" | "chunks"]
+        )
     )
 }
 
@@ -107,7 +112,12 @@ impl Candidate {
 
     /// The part that `rank` plays.
     pub fn plan(&self, rank: Rank) -> Plan {
-        build_plan(&self.build, &self.problem.layout, self.problem.call.clone(), rank)
+        self.plan_call(self.problem.call.clone(), rank)
+    }
+
+    /// The same in another call, for which the candidate's preconditions must hold too.
+    pub(crate) fn plan_call(&self, call: Call, rank: Rank) -> Plan {
+        build_plan(&self.build, &self.problem.layout, call, rank)
     }
 }
 
@@ -128,7 +138,7 @@ impl Problem {
     /// The cheapest variant of these algorithms. Of two that cost the same, the earlier wins.
     fn cheapest(&self, algorithms: &[&dyn Algorithm]) -> Option<Candidate> {
         let all = algorithms.iter().flat_map(|algorithm| algorithm.variants(self));
-        all.min_by_key(|candidate| candidate.cost.time_ns)
+        all.min_by_key(|candidate| candidate.cost.weight())
     }
 
     fn cheapest_of_all(&self) -> Candidate {
@@ -140,7 +150,7 @@ impl Problem {
 pub fn candidates(layout: &Arc<Layout>, call: &Call, machine: &Machine) -> Vec<Candidate> {
     let problem = Problem::new(layout, call, machine);
     let mut all: Vec<_> = ALGORITHMS.iter().flat_map(|algorithm| algorithm.variants(&problem)).collect();
-    all.sort_by_key(|candidate| candidate.cost.time_ns);
+    all.sort_by_key(|candidate| candidate.cost.weight());
     all
 }
 

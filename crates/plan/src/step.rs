@@ -154,6 +154,8 @@ pub struct Strand {
     /// Whether the network may read the source of a send until it has arrived. The strand must send only from the input, and
     /// no rank may finish before all have received.
     pub sends_zero_copy: bool,
+    /// The memory of the tables that its rounds are written from, if those grow with the data.
+    pub table_bytes: usize,
 }
 
 enum Source {
@@ -177,7 +179,12 @@ impl Strand {
     }
 
     fn new(rounds: usize, source: Source) -> Self {
-        Self { rounds, source, awaiter: None, sends_in_place: false, sends_zero_copy: false }
+        Self { rounds, source, awaiter: None, sends_in_place: false, sends_zero_copy: false, table_bytes: 0 }
+    }
+
+    /// States the memory of its tables.
+    pub fn holding(self, table_bytes: usize) -> Self {
+        Self { table_bytes, ..self }
     }
 
     /// Leaves this strand's receives for strand number `awaiter` to await, so that it can go on posting more. The other must

@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use shoal_plan::{Call, Collective, Layout, Machine, Reduction, Step, choose};
 
+/// The most other nodes that one may talk to in a call, however many there are.
+const MOST_PEERS: usize = 128;
+
 /// The pairs of ranks that have one end on `node`, and trade a message.
-fn connections(layout: &Arc<Layout>, call: &Call, machine: &Machine, node: usize) -> usize {
+fn pairs(layout: &Arc<Layout>, call: &Call, machine: &Machine, node: usize) -> BTreeSet<(usize, usize)> {
     let candidate = choose(layout, call, machine, None);
     let (mut pairs, mut steps) = (BTreeSet::new(), Vec::new());
     for rank in layout.ranks_on(node) {
@@ -20,13 +23,104 @@ fn connections(layout: &Arc<Layout>, call: &Call, machine: &Machine, node: usize
             }
         }
     }
-    pairs.len()
+    pairs
+}
+
+fn connections(layout: &Arc<Layout>, call: &Call, machine: &Machine, node: usize) -> usize {
+    pairs(layout, call, machine, node).len()
+}
+
+/// How many other nodes `node` talks to.
+fn peers(layout: &Arc<Layout>, call: &Call, machine: &Machine, node: usize) -> usize {
+    BTreeSet::from_iter(pairs(layout, call, machine, node).iter().map(|&(_, peer)| layout.node_of(peer)))
+        .len()
 }
 
 fn machines() -> [Machine; 3] {
     let fast = Machine { hop_ns: 50_000, link_bytes_per_ms: 25_000_000, ..Machine::default() };
     let tunnel = Machine { hop_ns: 1_000_000, link_bytes_per_ms: 90_000, crowding: 64, ..Machine::default() };
     [Machine::default(), fast, tunnel]
+}
+
+/// Every collective that has a choice of algorithms, with about `bytes` in its largest buffer.
+fn calls_of(bytes: usize, size: usize) -> Vec<Call> {
+    let (root, block_bytes) = (0, bytes.div_ceil(size).next_multiple_of(8));
+    let uneven = || (0..size).map(|rank| rank % 3 * block_bytes).collect();
+    let mut calls = vec![
+        Call::new(Collective::Broadcast { root }, bytes),
+        Call::new(Collective::Gather { root }, block_bytes),
+        Call::new(Collective::Scatter { root }, block_bytes),
+        Call::new(Collective::Allgather, block_bytes),
+        Call::new(Collective::Alltoall, block_bytes),
+        Call::with_counts(Collective::Allgatherv, uneven()),
+    ];
+    for reduction in [true, false].map(|ordered| Reduction { element_bytes: 8, ordered }) {
+        calls.extend([
+            Call::new(Collective::Allreduce(reduction), bytes),
+            Call::new(Collective::Reduce { root, reduction }, bytes),
+            Call::new(Collective::Scan { reduction, is_exclusive: false }, bytes),
+            Call::new(Collective::ReduceScatter(reduction), size * block_bytes),
+            Call::with_counts(Collective::ReduceScatter(reduction), uneven()),
+        ]);
+    }
+    calls
+}
+
+/// The exceptions, in which a node has other data for each node, or from each. Passing it on would send it twice.
+fn may_talk_to_all(collective: Collective, has_root: bool) -> bool {
+    match collective {
+        Collective::Alltoall => true,
+        Collective::Gather { .. } | Collective::Scatter { .. } => has_root,
+        _ => false,
+    }
+}
+
+/// Nodes have few ranks here, so that every step of their plans can be written out. On such nodes a long scan is one more
+/// exception, since each piece's values would cross a link once for each round.
+#[test]
+fn no_collective_has_a_node_talk_to_many_others_without_need() {
+    let uneven = Vec::from_iter((0..601).map(|node| 1 + node % 3));
+    for layout in [Layout::block(&[2; 1024]), Layout::block(&uneven), Layout::cyclic(&[2; 300])].map(Arc::new)
+    {
+        let calls = [0, 8, 8 << 10, 256 << 10, 1 << 20, 8 << 20].map(|bytes| calls_of(bytes, layout.size()));
+        for (call, machine) in
+            calls.iter().flatten().flat_map(|call| machines().map(|machine| (call, machine)))
+        {
+            let (&Call { collective, bytes, .. }, nodes) = (call, layout.nodes());
+            let is_long_scan = matches!(collective, Collective::Scan { .. }) && bytes > 8 << 10;
+            for node in [0, nodes - 1]
+                .into_iter()
+                .filter(|&it| !is_long_scan && !may_talk_to_all(collective, it == 0))
+            {
+                let count = peers(&layout, call, &machine, node);
+                assert!(
+                    count <= MOST_PEERS,
+                    "{count} of {nodes} for {collective:?} of {bytes} bytes on {machine:?}"
+                );
+            }
+        }
+    }
+}
+
+/// The same at full size, by the count that the chosen plan states.
+#[test]
+fn no_collective_of_any_size_connects_all_pairs_of_the_largest_jobs() {
+    for layout in
+        [Layout::block(&[64; 512]), Layout::block(&[192; 1024]), Layout::block(&[36; 300])].map(Arc::new)
+    {
+        for call in (3..=33).step_by(3).flat_map(|power| calls_of(1 << power, layout.size())) {
+            for machine in machines().iter().filter(|_| !may_talk_to_all(call.collective, false)) {
+                let (chosen, Call { collective, bytes, .. }) = (choose(&layout, &call, machine, None), &call);
+                let (name, nodes) = (&chosen.name, layout.nodes());
+                assert!(
+                    chosen.cost.peers <= MOST_PEERS,
+                    "{name} on {nodes} for {collective:?} of {bytes} on {machine:?}"
+                );
+                // Planning panics if it claims too much of shared space.
+                drop(chosen.plan(0));
+            }
+        }
+    }
 }
 
 /// These are the long calls of a resilient start and restore: the ranks' variables, a fence of their leaders, one rank's long

@@ -20,6 +20,9 @@ use crate::open_files::{OpenFile, borrow, cannot_write};
 /// Standard error and standard output, in every compiler that is known.
 const OUTPUT_UNITS: [c_int; 2] = [0, 6];
 
+/// Those have names too.
+const STANDARD_NAMES: [&str; 2] = ["stderr", "stdout"];
+
 /// Texts that only flang's runtime has, and Intel's. Unlike symbols, they outlast stripping.
 static MARKS: [&[u8]; 2] = [b"fatal Fortran runtime error", b"forrtl: warning"];
 
@@ -69,7 +72,10 @@ impl ForeignUnits {
                 // SAFETY: the name has the room that it declares.
                 let length = unsafe { (agent.shoal_output_of_unit)(unit, name.as_mut_ptr()) };
                 let path = Path::new(OsStr::from_bytes(&name[..length as usize]));
-                if length > 0 && is_file_name(path) {
+                if length > 0
+                    && is_file_name(path)
+                    && !(OUTPUT_UNITS.contains(&unit) && STANDARD_NAMES.map(Path::new).contains(&path))
+                {
                     all.push((agent, unit, path.into()));
                 }
             }
@@ -90,23 +96,22 @@ impl ForeignUnits {
         })
     }
 
-    /// For a loop that begins. Standard Fortran cannot seek in a sequential unit, so after a recovery one would stand where the
+    /// For a set-up that ends. Standard Fortran cannot seek in a sequential unit, so after a recovery one would stand where the
     /// set-up has left it, and write over what was committed.
     pub fn check_none_is_open(&self) -> io::Result<()> {
         self.outputs().first().map_or(Ok(()), |(.., path)| {
             Err(io::Error::other(format!(
-                "the file {} is open for writing as the resilient loop begins, which needs gfortran; \
-                 close it and open it in the loop, or give it action='read'",
+                "the file {} is open for writing as the set-up ends, which needs gfortran; \
+                 open it after the protects, or give it action='read'",
                 path.display()
             )))
         })
     }
 }
 
-/// A standard unit has a name too, and so has a device.
+/// A device has a name too.
 fn is_file_name(path: &Path) -> bool {
-    let is_device = path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
-    !is_device && path != Path::new("stdout") && path != Path::new("stderr")
+    !path.starts_with("/proc") && (!path.starts_with("/dev") || path.starts_with("/dev/shm"))
 }
 
 /// Fails if one of these files, which have no known owner, may be a unit that nothing can flush.

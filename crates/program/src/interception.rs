@@ -2,7 +2,7 @@
 //!
 //! Each loaded object calls an imported function through a slot in its own table. The slot is given the address of a stub,
 //! which asks a [`Handler`] and then jumps on. So nothing of Shoal's is on the stack during the call, the order of linking
-//! does not matter, and a program that has no resilient loop is never touched. A library that is loaded later is reached by
+//! does not matter, and a program that cannot recover is never touched. A library that is loaded later is reached by
 //! way of `dlsym`, which is therefore intercepted too.
 
 use std::arch::naked_asm;
@@ -74,7 +74,7 @@ thread_local! {
     static IS_UNSEEN: Cell<bool> = const { Cell::new(false) };
 }
 
-/// From now on the handlers see these calls, in the objects whose names begin with `callers`. A name that comes several times
+/// From now on the handlers see these calls, in the objects whose names begin with a word of `callers`. A name that comes several times
 /// stands for as many copies of its library.
 pub(crate) fn intercept(imports: &'static [&'static Import], callers: &'static str) {
     static LOOK_UP: &[&Import] = imports! {
@@ -119,7 +119,7 @@ pub(crate) fn is_own_process() -> bool {
 }
 
 /// No handler sees the calls that this thread makes in `work`.
-pub(crate) fn unseen<T>(work: impl FnOnce() -> T) -> T {
+pub fn unseen<T>(work: impl FnOnce() -> T) -> T {
     with_sight(false, work)
 }
 
@@ -147,7 +147,8 @@ fn reach_new_objects() {
         state.done.push(object.span().start);
         for (name, slot) in object.imports() {
             let is_alone = || state.copies(name).count() == 1;
-            for &(import, _) in state.imports.iter().filter(|it| it.0.name == name && object.is_named(it.1)) {
+            for &(import, _) in state.imports.iter().filter(|it| it.0.name == name && is_among(object, it.1))
+            {
                 // One that is yet to be bound points into its own object. One that has some other function is left alone.
                 let real = import.real.load(Acquire);
                 let is_plain = |present| {
@@ -176,6 +177,13 @@ impl State {
     fn copies(&self, name: &CStr) -> impl Iterator<Item = &'static Import> {
         self.imports.iter().map(|it| it.0).filter(move |it| it.name == name && it.real.load(Acquire) != 0)
     }
+}
+
+/// `.` stands for the executable.
+fn is_among(object: &Object, callers: &str) -> bool {
+    // SAFETY: it takes no pointer.
+    let is_executable = || object.span().contains(&(unsafe { libc::getauxval(libc::AT_PHDR) } as usize));
+    callers.split(' ').any(|name| if name == "." { is_executable() } else { object.is_named(name) })
 }
 
 /// Its own shared library, and not an executable that it is linked into.

@@ -23,3 +23,4 @@ pub mod own_libraries;
 pub mod quarantine;
 pub mod relay;
 pub mod unbuffering;
+pub mod waits;

@@ -100,8 +100,17 @@ pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A thread that has less stack left starts the library on another, of this size. Start-up on TCP uses 55 KiB.
 pub const START_UP_STACK_BYTES: usize = 512 << 10;
 
-/// Room for the names that a program changes between two commits, some 15,000. Beyond that, a commit syncs the whole machine.
-pub const CHANGED_NAMES_BYTES: usize = 1 << 20;
+/// Linux gives the same time to all changes of files within one tick, which is at most so long.
+pub const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+/// How far a file server's clock may be behind this machine's.
+pub const CLOCK_SKEW: Duration = Duration::from_secs(600);
+
+/// How much of an output is read, to see whether it still has its committed records.
+pub const COMPARED_BYTES: u64 = 64 << 10;
+
+/// A set-up that rewrites an older file may read it first, as with a counter. It gets a copy, if the file is no longer than this.
+pub const COPIED_FILE_BYTES: u64 = 16 << 20;
 
 /// A commit searches memory for C++'s streams in pieces that fit a core's cache. It leaves out a sanitiser's vast reservations.
 pub const SEARCH_PIECE_BYTES: usize = 256 << 10;
@@ -110,6 +119,8 @@ pub const LARGEST_SEARCHED_MAPPING_BYTES: usize = 256 << 30;
 /// An HDF5 file's undo log takes old bytes in blocks. It takes at most so many ahead of need, 16 MiB, to save syncs.
 pub const UNDO_BLOCK_BYTES: u64 = 16 << 10;
 pub const UNDO_FORESEEN_BLOCKS: usize = 1024;
+/// A log knows its file by the checksums of so many blocks.
+pub const UNDO_SAMPLES: usize = 16;
 
-/// For a list of files that a keeper gives its model. It is half of what Linux allows one variable.
-pub const LISTED_PATHS_BYTES: usize = 64 << 10;
+/// So much of a file that a set-up reads is compared between passes. Beyond that, only its size and its time count.
+pub const COMPARED_INPUT_BYTES: u64 = 1 << 20;

@@ -207,9 +207,10 @@ fn install() {
 }
 
 extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
-    // SAFETY: the kernel has filled `info` in, and glibc's handler has this type.
+    shoal_os::gate::allow_system_calls();
+    // SAFETY: the kernel has filled `info` in, and glibc's handler has this type. So has the gate's, which may be in front of that.
     unsafe {
-        if !obey(&*info) && !crate::files::hold::answer(&*info, context) {
+        if obey(&*info) || !crate::files::hold::answer(&*info, context) {
             mem::transmute::<usize, Handler>(GLIBCS_HANDLER.load(SeqCst))(signal, info, context);
         }
     }

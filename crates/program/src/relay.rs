@@ -18,8 +18,12 @@ use crate::exit::REQUESTS_TO_END;
 use crate::exit::disguise::__sigaction;
 
 /// Beside the requests to end and the real-time signals.
-const OTHERS: [c_int; 6] =
-    [libc::SIGCHLD, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGPIPE, libc::SIGWINCH];
+const OTHERS: [c_int; 7] =
+    [libc::SIGCHLD, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGURG, libc::SIGPIPE, libc::SIGWINCH];
+
+/// What a launcher sends a keeper in place of SIGKILL. The keeper kills its model, saves its checkpoint, and ends.
+/// Slurm may deliver it to every process of a task, and this one harms no other.
+pub const LAST_CALL: Signal = Signal::CHILD;
 
 /// The pipe to which the handler writes each signal's number and sender.
 static WRITER: AtomicI32 = AtomicI32::new(-1);
@@ -31,7 +35,8 @@ unsafe extern "C" {
 
 /// It is readable while a signal waits. A process has only one.
 pub struct Relay {
-    reader: OwnedFd,
+    /// It is never closed, or the handler would raise SIGPIPE, and handle that in turn.
+    reader: &'static OwnedFd,
     /// Those that were ignored before, as under `nohup`.
     ignored: Vec<c_int>,
 }
@@ -66,13 +71,13 @@ impl Relay {
             set_handler(number, note as *const () as libc::sighandler_t);
         }
         unblock(&numbers);
-        Ok(Self { reader, ignored })
+        Ok(Self { reader: Box::leak(Box::new(reader)), ignored })
     }
 
     /// The next signal that has come, and the process that has sent it, unless that was the kernel.
     pub fn take(&self) -> Option<(Signal, Option<Pid>)> {
         let mut words: [c_int; 2] = [0; 2];
-        rustix::io::read(&self.reader, words.as_mut_bytes()).ok()?;
+        rustix::io::read(self.reader, words.as_mut_bytes()).ok()?;
         Some((signal(words[0])?, Pid::from_raw(words[1])))
     }
 

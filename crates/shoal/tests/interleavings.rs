@@ -168,6 +168,26 @@ fn a_ring_hands_over_whole_frames_and_reuses_only_what_was_released() {
     });
 }
 
+/// As a sender does with a shared ring, whose position it reads without the lock.
+#[test]
+fn a_sender_that_looks_at_a_position_which_the_reader_has_passed_finds_room() {
+    loom::model(|| {
+        let (mut writer, mut reader) = ring();
+        let mut onlooker = Writer::new(reader.memory().clone(), LAP_BYTES, 1);
+        let mut pass_on = move |frames| {
+            for _ in 0..frames {
+                assert!(push(&mut writer, 8) && pop(&mut reader).is_some());
+                reader.release();
+            }
+            writer.position()
+        };
+        onlooker.resume_at(pass_on(4));
+        let others = thread::spawn(move || pass_on(4));
+        assert!(onlooker.has_ample_room());
+        others.join().unwrap();
+    });
+}
+
 /// Runs `publish` and returns whether it rang the doorbell.
 fn rings(publish: impl FnOnce(&dyn Fn(usize))) -> bool {
     let rang = std::cell::Cell::new(false);

@@ -217,6 +217,16 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().set_paused(process, paused);
     }
 
+    /// Stops a node's whole machine, so that it is paused and cut off at once, or lets it continue.
+    pub fn set_stalled(&mut self, node: usize, is_stalled: bool) {
+        self.world.borrow_mut().set_stalled(node, is_stalled);
+    }
+
+    /// Changes the time that a packet takes from one node to another.
+    pub fn set_latency(&mut self, latency: Duration) {
+        self.world.borrow_mut().hardware.latency = latency;
+    }
+
     /// Ends a process now, as SIGKILL does.
     pub fn kill(&mut self, process: Process) {
         let world = &mut *self.world.borrow_mut();

@@ -83,6 +83,36 @@ fn uneven_calls_whose_counts_keep_changing_stay_within_it() {
     assert!(bytes <= BUDGET_BYTES, "over the budget: {} KiB", bytes >> 10);
 }
 
+/// What the simulation holds for each rank after so many long all-to-alls on a slow link, each with other counts.
+fn bytes_after_long_uneven_calls(calls: usize) -> usize {
+    const RANKS: usize = 6;
+    let finished = Cell::new(0);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        for number in 0..calls {
+            let call = traffic::call(Flow::AllToAll, RANKS, caller.me(), |_, _| (1 << 20) - number);
+            let input = vec![7; call.input_bytes(caller.me(), RANKS)];
+            caller.finish(caller.collective(world, call, &input)).await.unwrap();
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(Duration::from_secs(100)).await;
+    };
+    let machine = Machine { link_bytes_per_ms: 125_000, hop_ns: 20_000, ..Machine::default() };
+    let mut simulation =
+        Simulation::new(&Setup { machine, ..Setup::new(&Layout::block(&[2; 3]), 1) }, program);
+    let heap = allocation_counter::measure(|| {
+        while finished.get() < RANKS && simulation.step(Duration::from_secs(60)) {}
+    });
+    assert_eq!(finished.get(), RANKS);
+    heap.bytes_current as usize / RANKS
+}
+
+#[test]
+fn plans_with_tables_of_slabs_do_not_pile_up() {
+    let bytes = bytes_after_long_uneven_calls(20).saturating_sub(bytes_after_long_uneven_calls(4));
+    assert!(bytes <= 128 << 10, "16 more calls have left {} KiB", bytes >> 10);
+}
+
 /// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again. Then each is weighed.
 fn stepping_resumes_in_time(nodes: usize, each: usize) {
     const PROMISED: Duration = Duration::from_secs(10);

@@ -88,7 +88,7 @@ impl Arrival {
 pub struct Directory {
     nodes: Vec<Node>,
     /// A listing for each process; connect limits, one for each process and one for each node; two words on
-    /// the traffic to each node, one on the path to it and one on its tests; the processes sorted by node; and for each process its rail, and
+    /// the traffic to each node, and one each on the path to it, its tests and its silence; the processes sorted by node; and for each process its rail, and
     /// whether it is overflowing. A node's processes share them.
     memory: Region,
     vacancies: Vacancies,
@@ -99,7 +99,7 @@ pub struct Directory {
 impl Directory {
     /// The memory that it takes for each process.
     pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_OVERFLOWING + size_of::<u8>();
-    const BYTES_BEFORE_SORTED: usize = size_of::<Listing>() + 6 * size_of::<AtomicU64>();
+    const BYTES_BEFORE_SORTED: usize = size_of::<Listing>() + 7 * size_of::<AtomicU64>();
     const BYTES_BEFORE_RAIL: usize = Self::BYTES_BEFORE_SORTED + size_of::<u32>();
     const BYTES_BEFORE_OVERFLOWING: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
 
@@ -344,6 +344,11 @@ impl Directory {
     /// The word in which this node's processes note their tests of the link to `node`.
     pub(crate) fn tests_word(&self, node: usize) -> &AtomicU64 {
         self.node_word(5, node)
+    }
+
+    /// The word in which this node's agent notes for how long `node` has been silent.
+    pub(crate) fn silence_word(&self, node: usize) -> &AtomicU64 {
+        self.node_word(6, node)
     }
 
     fn node_word(&self, table: usize, node: usize) -> &AtomicU64 {

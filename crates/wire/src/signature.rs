@@ -39,6 +39,7 @@ const NAMES: &[&str] = &[
     "MPI_File_open",
     "MPI_Comm_disconnect",
     "set_algorithm",
+    "MPIX_Exact_sum",
     "unsupported collective",
 ];
 const DUPLICATION: u64 = 6;
@@ -72,6 +73,7 @@ pub enum Purpose {
     File,
     Disconnect,
     SetAlgorithm,
+    ExactSum,
     /// Any collective that the library does not implement.
     Unsupported,
 }

@@ -3,9 +3,12 @@
  *   latest    the file has the newest format, which marks it while it is open
  *   uncached  each record rewrites its chunk in the file, which moves that
  *   flushed   the same, and the program flushes each record. None of those may be undone
+ *   namesake  a file of the same name is open in another folder
  */
 #include <hdf5.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "records.h"
 
@@ -15,6 +18,10 @@ static int is_flushed;
 void open_series(const char *variant, int step) {
     hid_t access = H5Pcreate(H5P_FILE_ACCESS), creation = H5Pcreate(H5P_DATASET_CREATE);
     if (!strcmp(variant, "latest")) H5Pset_libver_bounds(access, H5F_LIBVER_LATEST, H5F_LIBVER_LATEST);
+    if (!strcmp(variant, "namesake")) {
+        mkdir("other", 0700);
+        MUST(!chdir("other") && H5Fcreate("series", H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT) >= 0 && !chdir(".."));
+    }
     is_flushed = !strcmp(variant, "flushed");
     if (is_flushed || !strcmp(variant, "uncached")) H5Pset_cache(access, 0, 0, 0, 1);
     H5Pset_chunk(creation, 1, (hsize_t[]){8}), H5Pset_deflate(creation, 1);

@@ -49,9 +49,16 @@ static void *share(void *unused) {
     return unused;
 }
 
-static void start(void *(*body)(void *)) {
+static void *listen_long(void *unused) {
+    MPI_Probe(MPI_ANY_SOURCE, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    return unused;
+}
+
+static pthread_t start(void *(*body)(void *)) {
     pthread_t thread;
     MUST(pthread_create(&thread, NULL, body, NULL) == 0);
+    return thread;
 }
 
 static void commit(int is_writer) {
@@ -87,15 +94,18 @@ static int model(void *context) {
 
 int main(int count, char **arguments) {
     variant = arguments[1], threads = count > 2 ? arguments[2] : "";
-    MPI_Init(NULL, NULL);
+    int listens = !strcmp(threads, "listening");
+    MPI_Init_thread(NULL, NULL, listens ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &(int){0});
+    pthread_t listener = listens ? start(listen_long) : 0;
     if (!strcmp(threads, "idle")) start(sleep_long), start(poll_long);
     if (!strcmp(threads, "busy")) start(compute);
     if (!strcmp(threads, "sharing")) start(share);
     usleep(10000);
     int rank;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    if (rank == 0 && strstr(variant, "early")) open_series(variant, 0);
+    if ((rank == 0 || !strncmp(variant, "parallel", 8)) && strstr(variant, "early")) open_series(variant, 0);
     MPIX_Run_resilient(model, NULL);
     is_over = 1;
+    if (listens) MPI_Send(NULL, 0, MPI_INT, rank, 7, MPI_COMM_WORLD), pthread_join(listener, NULL);
     return MPI_Finalize();
 }

@@ -1,5 +1,6 @@
-"""model.py KIND: the same as model.c, for Python's files and for the libraries that its packages bring along."""
+"""model.py KIND [frozen]: the same as model.c, for Python's files and for the libraries that its packages bring along."""
 
+import gc
 import importlib
 import os
 import signal
@@ -35,6 +36,8 @@ def model() -> None:
     is_writer, step = MPI.COMM_WORLD.rank == 0, numpy.zeros(1, int)
     shoal_checkpoint.protect(step=step)
     series: Any = open_series(int(step[0])) if is_writer else None
+    if "frozen" in sys.argv:
+        gc.freeze()
     while step[0] < STEPS:
         MPI.COMM_WORLD.Barrier()
         line = f"{step[0] + 1:02}\n"

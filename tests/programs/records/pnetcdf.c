@@ -11,7 +11,7 @@ static int rank, file, own, level, is_posting;
 static void open_own(void) {
     char name[32];
     snprintf(name, sizeof name, "%s.%d", rank % 2 ? "a" : "z", rank);
-    MUST(!ncmpi_create(MPI_COMM_SELF, name, NC_CLOBBER, MPI_INFO_NULL, &own));
+    MUST(!ncmpi_create(MPI_COMM_SELF, name, NC_CLOBBER, MPI_INFO_NULL, &own) && !ncmpi_enddef(own));
 }
 
 void open_series(const char *variant, int step) {
@@ -42,7 +42,7 @@ void put_record(int step) {
 void use_library(void) {}
 
 void close_series(void) {
-    MUST(!ncmpi_close(file) && !ncmpi_enddef(own) && !ncmpi_close(own));
+    MUST(!ncmpi_close(file) && !ncmpi_close(own));
 }
 
 void read_series(int records[STEPS]) {

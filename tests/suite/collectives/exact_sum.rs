@@ -39,6 +39,11 @@ fn it_takes_only_doubles() {
 }
 
 #[test]
+fn it_matches_no_allreduce() {
+    passes_on("1x3", "block", "exact_sum", "mismatched");
+}
+
+#[test]
 fn fortran_may_give_it_a_section() {
     let program = Program::fortran("exact-sum", "tests/fortran/check.f90 tests/fortran/exact_sum.f90");
     program.job("").layout("2,1").run().assert_passed();
@@ -51,7 +56,8 @@ mod long {
     fn python_may_give_it_any_array_of_doubles() {
         let script = "import numpy, shoal_sums
 field = numpy.array([[1e100, 7, 1], [-1e100, 7, 0.5]])
-assert [shoal_sums.exact_sum(it) for it in (field, field.T, field[:, ::2], field[:0])] == [46.5, 46.5, 4.5, 0]";
+assert [shoal_sums.exact_sum(it) for it in (field, field.T, field[:, ::2], field[:0])] == [46.5, 46.5, 4.5, 0]
+assert shoal_sums.exact_sum(numpy.ma.masked_greater(abs(field), 1)) == 4.5";
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, script).unwrap();
         let job = Program::at(built("python/bin/python", "make mpi4py")).job(file.path().to_str().unwrap());

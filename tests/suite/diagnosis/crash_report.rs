@@ -55,6 +55,14 @@ fn the_report_survives_the_death_of_every_node_that_all_would_ask() {
     assert_reports(&run, 4, &["has died"]);
 }
 
+/// The first nodes stop shortly before the error. That stands for arbiters on crowded cores, which a thousand others ask.
+#[test]
+fn a_silent_node_among_many_is_reported_once_though_those_that_all_ask_are_slow() {
+    let faults =
+        "--fault pause:node=20@200ms --fault slow:node=5..95:latency=50ms@200ms --fault pause:node=0..4@6s";
+    assert_reports(&mishap("endless", "96x1").options(faults).run(), 1, &["paused or cut off"]);
+}
+
 #[test]
 fn a_stopped_ranks_neighbour_tells_what_it_was_doing() {
     let run = mishap("endless", "3x3").options("--fault pause:rank=0@200ms").run();

@@ -7,6 +7,8 @@ use shoal_tests::{Job, Program, Run};
 
 const ACTS: [&str; 7] =
     ["abort", "error_then_abort", "fatal_mistake", "fatal_collective", "exit", "allreduce", "own_barrier"];
+/// The gate may end a victim that was left out before it can act. So only this act has it, and the others run with it off.
+const GATED: &str = "gated";
 /// What the victims abort or exit with.
 const CODE: i32 = 42;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,7 +23,11 @@ fn check_each(
     is_right: impl Fn(&[Run]) -> bool,
 ) {
     let program = Program::test("left_out");
-    let run = |act: &str| launch(program.job(&format!("{fault} {victims} {act}")).out_of_turn(TIMEOUT));
+    let job = |act: &str| {
+        let job = program.job(&format!("{fault} {victims} {act}"));
+        if act == GATED || fault == "pause_only" { job } else { job.env("SHOAL_GATE", "off") }
+    };
+    let run = |act: &str| launch(job(act).out_of_turn(TIMEOUT));
     let outcomes: Vec<_> = thread::scope(|scope| {
         let jobs: Vec<_> = acts.iter().map(|act| scope.spawn(|| run(act))).collect();
         jobs.into_iter().map(|job| job.join().expect("the job ends")).collect()
@@ -43,7 +49,7 @@ fn survivors_finish(
     acts: &[&str],
     launch: impl Fn(Job) -> Vec<Run> + Sync,
 ) {
-    check_each(fault, victims, acts, launch, |runs| {
+    check_each(fault, victims, &[acts, &[GATED]].concat(), launch, |runs| {
         count(runs, " passed") == survivors
             && count(runs, "SUCCEEDED") == 0
             && runs.iter().all(|run| run.status.success())

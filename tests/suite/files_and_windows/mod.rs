@@ -4,6 +4,7 @@ mod shared_windows;
 
 #[path = ""]
 mod long {
+    mod file_company;
     mod file_losses;
     mod files;
     mod one_sided;

@@ -36,6 +36,13 @@ fn locking_all_notices_the_pause_of_any_holder() {
 }
 
 #[test]
+fn a_lock_is_granted_though_its_last_holder_has_unlocked_and_finalized() {
+    for _ in 0..3 {
+        assert_eq!(run("12x1", "holders_finalize").assert_passed(), 12);
+    }
+}
+
+#[test]
 fn a_get_with_a_request_has_its_data_or_an_error() {
     passes_on("2x1", "block", "window_completion", "gets_while_the_window_fails");
 }

@@ -342,7 +342,8 @@ fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
         }
         assert_refused(&run("points"), UNKNOWN_SIZE);
         if flags == "-fdefault-real-8" {
-            for case in ["narrow", "narrow_pair", "narrow_points", "half_the_points"] {
+            run("narrow").assert_passed();
+            for case in ["narrow_pair", "narrow_points", "half_the_points"] {
                 assert_refused(&run(case), UNKNOWN_SIZE);
             }
             run("narrow_named").assert_passed();
@@ -894,4 +895,35 @@ fn a_leak_checker_finds_nothing_of_the_librarys() {
     let program = Program::fortran("tidy", "-fsanitize=leak -no-pie tests/fortran/tidy.f90");
     let run = program.job("").layout("2,1").run();
     assert!(run.stdout.contains("finished") && !run.stderr.contains("leaked"), "{run}");
+}
+
+#[test]
+fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guessed_otherwise() {
+    let compile = r#""$PREFIX/bin/mpifort" -fdefault-real-8 -c "$2" "$3"; "$PREFIX/bin/mpifort" "$4" ./*.o"#;
+    let run = built_by_shell("check.f90 single.f90 size_in_c.c", compile, "-");
+    for uses in ["nwn", "nc4n", "w8w", "ins", "wsi"] {
+        run(uses).assert_passed();
+    }
+    for uses in ["8", "si", "sn", "w8n", "wnc", "n4w"] {
+        assert_refused(&run(uses), UNKNOWN_SIZE);
+    }
+    built_by_shell("check.f90 only_wide.f90 size_in_c.c", compile, "-")("").assert_passed();
+}
+
+#[test]
+fn the_modules_draw_no_warning_under_any_standard() {
+    for flags in ["f95 -Werror", "f2003 -Werror", "f2008 -Werror -DFOLLOWED"] {
+        let compile = r#""$PREFIX/bin/mpifort" -c "$2"; "$PREFIX/bin/mpifort" -std=FLAGS "$3" check.o"#;
+        built_by_shell("check.f90 standards.F90", &compile.replace("FLAGS", flags), "-")("").assert_passed();
+    }
+}
+
+#[test]
+fn a_stub_that_has_misjudged_a_section_ends_the_job() {
+    assert_refused(&built_by_shell("misjudged.c", MPIFORT, "-O0")(""), "has come with gaps");
+}
+
+#[test]
+fn drawn_sections_arrive_as_the_compiler_copies_them() {
+    crate::output(Command::new(repository().join("tests/fortran/drawn.py")).arg(built("prefix", "make")));
 }

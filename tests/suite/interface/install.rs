@@ -130,6 +130,10 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
         mpicc -c "$PROJECT/../fortran/other_commit.c"
         mpifort "$PROJECT/../fortran/other_units.f90" other_commit.o -o units
         mpifort "$PROJECT/../fortran/other_copies.f90" -o copies
+        mpifort "$PROJECT/../fortran/other_protects.f90" -o protects
+        mpifort "$PROJECT/../fortran/other_kinds.f90" -o kinds
+        $SHOAL_FC $(mpifort --showme:compile) -c "$PROJECT/../fortran/other_kinds.f90"
+        mpifort other_kinds.o -o shown
         FC=$SHOAL_FC cmake "$PROJECT"; cmake --build .
         nm direct | grep -q mpi_allreduce_f08ts_cfi
         test "$(ls cache/shoal | wc -l)" = 1
@@ -141,14 +145,19 @@ fn another_fortran_compiler_gets_modules_of_its_own_from_mpifort_and_from_cmake(
     for driver in ["", "DRIVER=c"] {
         assert_eq!(tree.shell(&format!("rm -f series far; {driver} mpiexec -n 1 ./units")), "passed\n");
         let refusal = tree.shell(&format!("if {driver} mpiexec -n 1 ./units early 2>&1; then exit 1; fi"));
-        assert!(
-            refusal.contains("the file early is open for writing as the resilient loop begins"),
-            "{refusal}"
-        );
+        assert!(refusal.contains("the file early is open for writing as the set-up ends"), "{refusal}");
     }
     assert_eq!(tree.shell("mpiexec -n 1 ./copies"), "passed\n");
     let refusal = tree.shell("if mpiexec -n 1 ./copies expression 2>&1; then exit 1; fi");
     assert!(refusal.contains("MPI_Isend: its buffer has been freed"), "{refusal}");
+    let refusal = tree.shell("if mpiexec -n 1 ./protects 2>&1; then exit 1; fi");
+    assert!(refusal.contains("MPIX_Checkpoint_protect: its buffer has been freed"), "{refusal}");
+    assert_eq!(tree.shell("mpiexec -n 1 ./kinds"), "passed\n");
+    for (command, cause) in [("kinds short", "reals of under 4 bytes"), ("shown", "without mpifort's flags")]
+    {
+        let refusal = tree.shell(&format!("if mpiexec -n 1 ./{command} 2>&1; then exit 1; fi"));
+        assert!(refusal.contains(cause), "{refusal}");
+    }
 }
 
 #[test]

@@ -106,3 +106,18 @@ fn a_fortran_program_runs_too() {
     let program = Prebuilt::by(&format!("gfortran $TESTS/fortran/mpich_abi.f90 {flags}"));
     assert_eq!(program.job(&program.0.path().join("file").to_string_lossy()).run().assert_passed(), 3);
 }
+
+#[test]
+fn a_library_may_have_sentinels_of_its_own() {
+    let libraries = "$SHOAL/lib/mpich/libmpifort.so.12 $SHOAL/lib/mpich/libmpi.so.12";
+    let source = "$TESTS/fortran/mpich_library.F90";
+    let program = Prebuilt::by(&format!(
+        "gfortran -shared -fPIC -Wl,-Bsymbolic {source} {libraries} -o own.so; gfortran -DMAIN {source} $PWD/own.so {libraries}"
+    ));
+    assert_eq!(program.job("").run().assert_passed(), 3);
+}
+
+#[test]
+fn a_handler_may_jump_away_and_operations_have_no_limit() {
+    passes("mpich_abi", "jumping_handler many_operations");
+}

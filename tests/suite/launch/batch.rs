@@ -83,6 +83,32 @@ fn ranks_get_the_scripts_variables_folder_words_and_input() {
 }
 
 #[test]
+fn rank_0_gets_its_whole_input_on_another_node() {
+    let copy = "mpiexec -host b,c sh -c 'cat > got$PMI_RANK'";
+    let check = "cmp given got0 && cmp /dev/null got1 && echo same";
+    for input in [format!("{copy} < given"), format!("cat given | {copy}")] {
+        prints("pbs_tmrsh", &format!("seq 200000 > given && {input} && {check}"), "same");
+    }
+}
+
+#[test]
+fn a_file_on_standard_input_is_a_file_on_another_node_too() {
+    let rank = "mpiexec -host b sh -c 'test -f /dev/stdin && cat'";
+    prints("pbs_tmrsh", &format!("seq 3 > given && {{ read first; {rank}; }} < given"), "2 3");
+}
+
+#[test]
+fn a_job_on_other_nodes_ends_though_its_input_does_not() {
+    prints("pbs_tmrsh", "yes | mpiexec -host b,c head -n 1", "y");
+    prints("pbs_tmrsh", "mkfifo silent && mpiexec -host b,c echo done <> silent", "done done");
+}
+
+#[test]
+fn input_that_cannot_be_sent_fails_the_job() {
+    fails("mpiexec -host b,c cat < .", 1, "cannot read the job's standard input");
+}
+
+#[test]
 fn lines_from_several_nodes_stay_whole() {
     let script =
         "mpiexec -ppn 1 seq 300000 > all && for node in a b c; do seq 300000; done | sort > expected &&

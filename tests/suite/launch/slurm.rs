@@ -1,5 +1,7 @@
 //! Jobs under real Slurm daemons. Each also fails if it leaves a process or a file behind.
 
+use std::path::Path;
+
 use shoal_tests::{Job, Program};
 
 /// Three nodes of four ranks.
@@ -179,6 +181,12 @@ fn a_job_that_is_queued_again_does_not_run_beside_the_nodes_that_had_joined_it()
         .job("")
         .run_under_slurm("tests/slurm/requeue.sh examples/slurm/job.sbatch");
     assert_eq!(run.value("lines"), "350", "{run}");
+}
+
+#[test]
+fn a_job_that_is_queued_again_keeps_its_first_start_for_its_hook() {
+    let run = case("").run_under_slurm("tests/slurm/requeue-hook.sh examples/slurm/job.sbatch");
+    assert_eq!(run.value("starts"), "3,1", "{run}");
 }
 
 /// Runs the lines of a batch script, which has the program in `$1` and Shoal's commands on its path.
@@ -390,4 +398,36 @@ fn a_missing_working_directory_is_named() {
     let run = case("nodes 0")
         .run_under_slurm("salloc --quiet --nodes=2 build/prefix/bin/mpiexec -wdir /nonexistent");
     assert!(!run.status.success() && run.stderr.contains("-wdir /nonexistent: No such file"), "{run}");
+}
+
+/// The default tracker signals only the task, and the others its children too.
+#[test]
+fn a_signal_reaches_each_model_once_under_every_tracker() {
+    let has_freezer =
+        rustix::process::geteuid().is_root() && Path::new("/sys/fs/cgroup/freezer/tasks").exists();
+    if !has_freezer {
+        eprintln!("proctrack/cgroup is skipped: it needs root, and the freezer of cgroups v1");
+    }
+    for tracker in ["linuxproc", "pgid"].into_iter().chain(has_freezer.then_some("cgroup")) {
+        for launcher in ["build/prefix/bin/shoal srun", "srun --mpi=pmi2 --wait=0"] {
+            let job = Program::test("kept").job("").env("TRACKER", tracker);
+            let run = job.run_under_slurm(&format!("tests/slurm/signals.sh {launcher}"));
+            assert!(run.status.success() && run.stdout.matches("has heard 1.").count() == 2, "{run}");
+        }
+    }
+}
+
+#[test]
+fn a_member_of_an_array_that_loses_its_host_is_queued_again_alone() {
+    let run = case("").run_under_slurm("tests/slurm/array.sh examples/slurm/job.sbatch");
+    assert_eq!(run.value("restarts"), "0,1", "{run}");
+}
+
+#[test]
+fn the_hidden_parent_of_slurms_task_is_its_daemon() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let run = Program::test("crashing_at_once").job("").run_under_slurm("tests/slurm/hidden.sh");
+    assert_eq!(run.value("status"), KILLED.to_string(), "{run}");
 }

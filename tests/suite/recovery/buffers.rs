@@ -12,7 +12,7 @@ fn build(name: &str, source: &str, flags: &str) -> Program {
     Program::fortran(name, &format!("-fopenmp {folder}/{source} {flags} {folder}/model.c"))
 }
 
-fn flags_of(package: &str) -> String {
+pub fn flags_of(package: &str) -> String {
     let output = Command::new("pkg-config").args(["--cflags", "--libs", package]).output().unwrap();
     String::from_utf8(output.stdout).unwrap().split_whitespace().collect::<Vec<_>>().join(" ")
 }
@@ -63,8 +63,10 @@ fn a_commit_writes_out_the_streams_of_a_hidden_cpp_library_and_of_llvms() {
 #[test]
 fn a_commit_flushes_netcdf_in_any_format_and_mode() {
     for format in ["classic", "netcdf4"] {
-        assert_whole(&in_netcdf(), &[format, &format!("{format},defining"), &format!("{format},renamed")]);
+        assert_whole(&in_netcdf(), &[format, &format!("{format},renamed")]);
     }
+    assert_whole(&in_netcdf(), &["netcdf4,defining"]);
+    assert_failed(&run(&in_netcdf(), "classic,defining"), "series: it is in define mode");
 }
 
 #[test]
@@ -75,23 +77,29 @@ fn a_commit_flushes_hdf5_however_it_is_linked() {
 }
 
 #[test]
+fn a_commit_flushes_all_of_hdf5s_files_of_one_name() {
+    assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["namesake"]);
+}
+
+#[test]
 fn a_file_that_a_library_has_made_before_the_loop_keeps_its_records() {
     assert_whole(&in_cpp(), &["early"]);
     assert_whole(&in_netcdf(), &["classic,early", "netcdf4,early"]);
     let in_hdf5 = build("hdf5_records", "hdf5.c", &flags_of("hdf5"));
-    assert_failed(&run(&in_hdf5, "early"), "series: the program has made it anew before the loop");
+    assert_failed(&run(&in_hdf5, "early"), "series: the set-up makes it and leaves it open");
 }
 
 #[test]
 fn a_killed_writers_hdf5_file_goes_back_to_its_last_flush() {
     assert_whole(&build("hdf5_records", "hdf5.c", &flags_of("hdf5")), &["latest", "uncached", "flushed"]);
+    assert_whole(&in_static_hdf5("stripped_hdf5_records", "-s"), &["uncached"]);
 }
 
 #[test]
 fn a_commit_flushes_the_files_of_python_and_of_its_packages_own_libraries() {
     let python = Program::at(built("python/bin/python", "make mpi4py"));
     let script = repository().join("tests/programs/records/model.py");
-    for kind in ["text", "binary", "h5py", "NETCDF4", "NETCDF3_CLASSIC"] {
+    for kind in ["text", "binary", "text frozen", "h5py", "NETCDF4", "NETCDF3_CLASSIC"] {
         assert_whole(&python, &[&format!("-B {} {kind}", script.display())]);
     }
 }
@@ -100,6 +108,11 @@ fn a_commit_flushes_the_files_of_python_and_of_its_packages_own_libraries() {
 fn other_threads_are_held_outside_a_library_and_notice_nothing() {
     assert_whole(&in_netcdf(), &["classic idle", "classic busy", "classic sharing", "netcdf4 sharing"]);
     assert_whole(&in_cpp(), &["plain idle", "plain busy", "plain sharing"]);
+}
+
+#[test]
+fn a_thread_may_wait_for_a_message_during_a_commit() {
+    assert_whole(&in_netcdf(), &["classic listening"]);
 }
 
 #[test]

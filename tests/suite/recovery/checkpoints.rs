@@ -186,11 +186,12 @@ fn an_array_that_the_disks_checkpoint_lacks_gets_its_first_value_back() {
 }
 
 #[test]
-fn a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job() {
+fn a_failed_write_is_the_waits_error_even_after_a_recovery_and_fails_the_job_only_at_its_end() {
     let run =
         Site::new().run(&format!("{} FAIL_ON=unfinished- VICTIMS=2", frail_disk()), "lost_before_the_wait");
-    assert_recovered(&run);
-    assert!(run.stderr.contains("is in memory only"), "{run}");
+    assert_failed(&run, "the last checkpoint, 2, could not be saved");
+    assert_eq!(run.stdout.matches(" of 4 passed").count(), 4, "{run}");
+    assert!(run.stderr.contains("going on from") && run.stderr.contains("is in memory only"), "{run}");
 }
 
 #[test]
@@ -517,8 +518,10 @@ fn a_commit_refuses_an_array_that_move_alloc_has_freed() {
 fn the_next_program_of_a_script_never_finds_the_checkpoint_of_one_that_has_finished() {
     let site = Site::new();
     let job = job_of_last_words("sh -c '$0 && $0 && sleep 1 && exit 3'");
-    site.shell(&format!("SHOAL_RESUME=on {job} 2> errors; [ $? = 3 ] && ! grep -x resumed errors"));
+    site.shell(&format!("{job} 2> errors; [ $? = 3 ] && ! grep -x resumed errors"));
     site.shell(&has_only_a_finished_checkpoint("sa ved"));
+    site.shell(&format!("rm -r 'sa ved'; ! SHOAL_RESUME=on {job} 2> errors && ! grep -x resumed errors"));
+    site.shell("grep -q 'a job that has finished' errors");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use shoal_tests::{Job, Program, Run, built, repository};
 
 use super::checkpoints::Site;
+use super::saving::{idlers, model};
 use crate::diagnosis::long::debugging::shoal;
 
 /// Three nodes of one rank of kept.c.
@@ -34,7 +35,7 @@ fn in_shell(line: &str) -> (Option<i32>, String) {
 }
 
 #[track_caller]
-fn assert_prints(line: &str, texts: &[&str]) {
+pub fn assert_prints(line: &str, texts: &[&str]) {
     let (status, printed) = in_shell(line);
     assert!(
         status == Some(0) && texts.iter().all(|text| printed.contains(text)),
@@ -43,7 +44,7 @@ fn assert_prints(line: &str, texts: &[&str]) {
 }
 
 #[track_caller]
-fn assert_refused(line: &str, cause: &str) {
+pub fn assert_refused(line: &str, cause: &str) {
     let (status, printed) = in_shell(line);
     assert!(status == Some(1) && printed.contains(cause), "{line}: {status:?}\n{printed}");
 }
@@ -176,14 +177,14 @@ fn a_model_that_always_crashes_is_given_up() {
 }
 
 #[test]
-fn a_crash_before_the_loop_is_outlived_only_if_the_program_enters_it() {
+fn a_crash_before_the_loop_is_outlived_only_if_the_program_enters_it_or_has_spares() {
     for harm in ["kill", "keeper"] {
         let settings = format!("HARM={harm} WHEN=before");
         assert_recovers(
             &kept(&Site::new(), &settings).options("--spares 1").run(),
             "going on from the beginning",
         );
-        let run = kept(&Site::new(), &format!("{settings} NO_LOOP=1")).options("--spares 1").run();
+        let run = kept(&Site::new(), &format!("{settings} NO_LOOP=1")).run();
         assert!(run.status.code() == Some(137) && starts(&run) <= 1, "{run}");
     }
 }
@@ -225,6 +226,16 @@ fn environments_that_the_keepers_gather_in_several_pieces_arrive_whole() {
     assert_prints(
         &format!("HARM=keeper shoal run --layout 3x1 --spares 1 -- {wrapper}"),
         &["going on from", "sum 4080"],
+    );
+}
+
+/// These ranks make two circles. Each adds its own number to the sum.
+#[test]
+fn a_spare_gets_its_ranks_environment_from_the_keepers_of_its_circle() {
+    let wrapper = "sh -c 'export SHARE=$PMI_RANK; exec $MODEL'";
+    assert_prints(
+        &format!("HARM=keeper VICTIM=17 shoal run --layout 3x11 --spares 1 -- {wrapper}"),
+        &["going on from", &format!("sum {}", 40 * (0..33).sum::<u32>())],
     );
 }
 
@@ -270,12 +281,24 @@ fn steps_that_read_on_in_a_pipe_are_refused_after_a_recovery() {
     }
 }
 
+/// The second command comes while steps are repeated, so the check would find that they differ.
 #[test]
 fn a_pipe_that_has_been_idle_since_the_checkpoint_may_be_polled() {
     let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'going on'; echo 50; await sum";
     assert_prints(
-        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &format!(
+            "({typist}) | SHOAL_PROOF=off HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"
+        ),
         &["going on from", "sum 57"],
+    );
+}
+
+#[test]
+fn a_command_from_well_before_the_checkpoint_passes_the_check() {
+    let typist = "await() { until grep -qs \"$1\" log; do sleep 0.01; done; }; await 'step 8'; echo 7; await 'sum\\|error'";
+    assert_prints(
+        &format!("({typist}) | HARM=kill READS=some shoal run --layout 3x1 $MODEL > log 2>&1; cat log"),
+        &["going on from", "sum 7\n"],
     );
 }
 
@@ -394,6 +417,23 @@ fn a_signal_reaches_the_model_once_and_the_tools_see_the_model() {
         status.success() && printed.matches("has heard 2.").count() == 3 && !printed.contains("going on"),
         "{printed}"
     );
+}
+
+#[test]
+fn a_new_pass_keeps_the_timeouts_suspended() {
+    let site = Site::new();
+    let job = model(&site, "ENDING=idle").start("ready");
+    // Signals the first model that has idled, once so many have.
+    let signal_after = |count, signal| {
+        job.await_printed("that all ranks idle", |printed| idlers(printed).len() >= count);
+        kill_process(Pid::from_raw(idlers(&job.printed())[count - 4][1]).unwrap(), signal).unwrap();
+    };
+    shoal("suspend-timeouts 20m", &job);
+    signal_after(4, Signal::KILL);
+    signal_after(8, Signal::STOP);
+    std::thread::sleep(Duration::from_secs(9));
+    let (_, printed) = job.end_with(Signal::KILL);
+    assert_eq!(printed.matches("going on from").count(), 1, "{printed}");
 }
 
 #[test]

@@ -62,11 +62,36 @@ impl Folder {
         fs::write(self.path(name), &text[..text.find(before).unwrap()]).unwrap();
     }
 
+    /// One file for all ranks, and its description. The model has started at `JOB_START_S`.
+    fn global(self, suffix: &str, iteration: u8) -> Self {
+        let meta = format!(
+            " dimList = [\n 6, 1, 6,\n 2, 1, 2\n ];\n dataprec = [ 'float64' ];\n nrecords = [ 1 ];\n \
+             timeStepNumber = [ {iteration} ];\n fldList = {{\n 'Uvel    '\n }};\n"
+        );
+        let time_s = JOB_START_S + u64::from(iteration);
+        self.write(&format!("pickup.{suffix}.data"), &[iteration; 6 * 2 * 8], time_s);
+        self.write(&format!("pickup.{suffix}.meta"), meta.as_bytes(), time_s);
+        self.write("data", &fs::read(self.path("data")).unwrap(), JOB_START_S);
+        self
+    }
+
+    fn hook(&self) -> Command {
+        let mut hook = Command::new(repository().join("examples/mitgcm/before_restart.py"));
+        hook.current_dir(self.0.path()).env("SHOAL_JOB_START", JOB_START_S.to_string());
+        hook
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, hook: &mut Command, cause: &str) {
+        let (data, output) = (fs::read(self.path("data")).unwrap(), hook.output().unwrap());
+        let is_named = String::from_utf8_lossy(&output.stderr).contains(cause);
+        assert!(!output.status.success() && is_named, "{output:?}");
+        assert_eq!(fs::read(self.path("data")).unwrap(), data);
+    }
+
     /// Runs the hook, and returns the parameters of PARM03.
     fn restart(&self) -> String {
-        let mut hook = Command::new(repository().join("examples/mitgcm/before_restart.py"));
-        let output =
-            hook.current_dir(self.0.path()).env("SHOAL_JOB_START", JOB_START_S.to_string()).output().unwrap();
+        let output = self.hook().output().unwrap();
         assert!(output.status.success(), "{output:?}");
         let data = fs::read_to_string(self.path("data")).unwrap();
         assert!(data.starts_with(" &PARM01\n viscAh=5.E5,\n &\n &PARM03\n"), "{data}");
@@ -157,4 +182,92 @@ fn it_keeps_each_starts_logs_and_leaves_a_linked_namelist_alone() {
     let read = |name: &str| fs::read_to_string(folder.path(name)).unwrap();
     assert_eq!([read("restart.1/STDOUT.0000"), read("restart.2/STDOUT.0000")], ["1", "2"]);
     assert!(read("shared").contains(FROM_0_TO_100) && read("restart.1/data") == read("shared"));
+}
+
+#[test]
+fn a_global_pickup_counts_only_once_a_later_one_has_been_begun() {
+    let folder = || Folder::new(FROM_0_TO_100).global("ckptA", 10).global("ckptB", 20);
+    assert_eq!(folder().restart(), "nIter0=10,nTimeSteps=90,deltaTClock=10.,");
+    let overwritten = folder();
+    overwritten.write("pickup.ckptA.data", &[30; 96], JOB_START_S + 30);
+    assert_eq!(overwritten.restart(), "nIter0=20,nTimeSteps=80,deltaTClock=10.,");
+}
+
+#[test]
+fn a_later_start_proves_no_global_pickup_of_an_earlier_one() {
+    let folder = Folder::new(FROM_0_TO_100).global("ckptA", 10).global("ckptB", 20);
+    folder.restart();
+    fs::write(folder.path("pickup.ckptA.data"), [20; 96]).unwrap();
+    assert_eq!(folder.restart(), "nIter0=10,nTimeSteps=90,deltaTClock=10.,");
+}
+
+#[test]
+fn a_global_pickup_that_one_rank_writes_counts_at_once() {
+    let folder = Folder::new(&format!("{FROM_0_TO_100} useSingleCpuIO=.TRUE.,")).global("ckptA", 10);
+    assert!(folder.restart().starts_with("nIter0=10,"));
+}
+
+#[test]
+fn it_fails_if_the_run_has_overwritten_the_pickup_that_it_began_from() {
+    let times = " nIter0=10, pickupSuff='ckptA', nTimeSteps=50, deltaT=10.,";
+    let folder = Folder::new(times).pickup_at("ckptA", 10, JOB_START_S - 1);
+    assert_eq!(folder.restart(), "nIter0=10,pickupSuff='ckptA',nTimeSteps=50,deltaT=10.,");
+    folder.write("pickup_cd.ckptA.001.001.data", &[20; 240], JOB_START_S + 20);
+    folder.assert_refused(&mut folder.hook(), "the pickup ckptA");
+    // The last step's pickup is whole, but there is nothing left to run from it.
+    let folder = folder.rolling("ckptA", 60);
+    folder.assert_refused(&mut folder.hook(), "the pickup ckptA");
+}
+
+#[test]
+fn it_fails_if_it_is_not_told_when_the_job_started() {
+    let folder = Folder::new(FROM_0_TO_100).pickup(20);
+    folder.assert_refused(folder.hook().env_remove("SHOAL_JOB_START"), "SHOAL_JOB_START");
+}
+
+#[test]
+fn it_reads_only_what_the_model_reads() {
+    for (given, expected) in [
+        (
+            " nTimeSteps=50, ! or nTimeSteps=45\n deltaT=10.,",
+            "nIter0=40,nTimeSteps=10,!ornTimeSteps=45deltaT=10.,",
+        ),
+        (
+            " nTimeSteps=50, deltaT=10., x='a/b!nIter0=45',",
+            "nIter0=40,nTimeSteps=10,deltaT=10.,x='a/b!nIter0=45',",
+        ),
+        (
+            " nTimeSteps=\n 50\n deltaT=10. /\nonce nTimeSteps=45",
+            "nIter0=40,nTimeSteps=10,deltaT=10./oncenTimeSteps=45",
+        ),
+        (" startTime=100., nTimeSteps=50, dTtracerLev=2*10.,", "nIter0=40,nTimeSteps=20,dTtracerLev=2*10.,"),
+        ("\tnIter0 = 0 ,\r\n nTimeSteps=50,\r\n deltaT=1.d1,\r", "nIter0=40,nTimeSteps=10,deltaT=1.d1,"),
+    ] {
+        assert_eq!(Folder::new(given).pickup(40).restart(), expected);
+    }
+    let folder = Folder::new(" nTimeSteps=50, deltaT=1.0+1,").pickup(40);
+    folder.assert_refused(&mut folder.hook(), "the value of deltaT");
+}
+
+#[test]
+fn its_copy_of_a_rolling_pickup_destroys_no_older_pickup_of_that_number() {
+    let folder = Folder::new(FROM_0_TO_100).pickup_at("0000000030", 7, JOB_START_S - 1).rolling("ckptA", 30);
+    folder.restart();
+    assert_eq!(fs::read(folder.path("restart.1/pickup.0000000030.001.001.data")).unwrap(), [7; 240]);
+}
+
+#[test]
+fn no_global_file_of_an_older_run_stays_beside_the_tiles_that_it_has_chosen() {
+    for suffix in ["ckptA", "0000000030"] {
+        let folder = Folder::new(FROM_0_TO_100).rolling(suffix, 30);
+        for end in ["", ".data", ".meta"] {
+            folder.write(&format!("pickup.{suffix}{end}"), b"older", JOB_START_S - 1);
+        }
+        assert_eq!(folder.restart(), "nIter0=30,nTimeSteps=70,deltaTClock=10.,");
+        assert!(
+            !folder.path("pickup.0000000030").exists() && !folder.path("pickup.0000000030.data").exists()
+        );
+        let older = format!("pickup.{suffix}.data");
+        assert!(folder.path(&older).exists() || folder.path("restart.1").join(older).exists());
+    }
 }

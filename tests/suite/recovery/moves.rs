@@ -126,6 +126,42 @@ fn a_drain_that_cannot_work_is_refused_and_starts_nothing() {
 }
 
 #[test]
+fn a_drain_is_refused_if_the_model_could_not_start_again() {
+    let site = Site::new();
+    site.shell("echo 1 > settings");
+    for (words, cause) in
+        [("settings=settings", "settings has changed"), ("reads=yes", "read from standard input")]
+    {
+        let model = format!("exec {} {words}", Program::test("limping").path().display());
+        fs::write(site.path("rank"), format!("[ $PMI_RANK = 0 ] || {model}\n{model} < <(yes)")).unwrap();
+        let job = site.job("", &Program::at("/bin/bash"), "rank").env("SHOAL_CHECKPOINT_DIR", "");
+        let job = job.options("--spares 1").layout("3x1").start(UNDER_WAY);
+        site.shell("echo 2 > settings");
+        assert_eq!(drain(&job, "node1").0, 1, "{}", job.printed());
+        let printed = finish(&site, job);
+        assert!(printed.contains("node1 is not drained") && printed.contains(cause), "{printed}");
+        assert_eq!(starts(&printed, 0).len(), 1);
+        site.shell("rm stop");
+    }
+}
+
+#[test]
+fn a_drain_takes_no_suspended_job_for_one_that_has_left() {
+    let site = Site::new();
+    let job = start(&site, 2, "");
+    job.await_printed("where all ranks are", |printed| (0..6).all(|rank| !starts(printed, rank).is_empty()));
+    let all = Vec::from_iter((0..6).flat_map(|rank| latest(&job, rank).pids));
+    let launcher = [Pid::from_raw(job.pid().cast_signed()).unwrap()];
+    signal(&launcher, Signal::TSTP);
+    let is_stopped = |pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    job.await_printed("nothing, being suspended", |_| all.iter().all(is_stopped));
+    let (status, said) = drain(&job, "node1");
+    signal(&launcher, Signal::CONT);
+    assert!(status != 0 && said.contains("does not answer"), "{said}");
+    finish(&site, job);
+}
+
+#[test]
 fn a_drain_does_not_wait_for_keepers_that_are_cut_off() {
     let site = Site::new();
     let job = limping(&site, 4, "").options("--fault cut:node=1@3s").layout("3x2").start("going on from");
@@ -156,6 +192,22 @@ fn a_drained_node_that_freezes_does_not_fail_the_job() {
     let printed = finish(&site, job);
     assert!(printed.matches("is right").count() >= 3, "{printed}");
     drain.wait().unwrap();
+}
+
+/// With its vote, the two nodes that are left in the end would be no majority.
+#[test]
+fn a_drained_node_that_freezes_loses_its_vote() {
+    let site = Site::new();
+    let job = limping(&site, 3, "interval=200").layout("3x1").start(UNDER_WAY);
+    let keeper = latest(&job, 1).pids[1];
+    let mut first_drain = drain_command(&job, "node1").spawn().unwrap();
+    job.await_cue("rank 1 is on node3");
+    signal(&[keeper], Signal::STOP);
+    first_drain.wait().unwrap();
+    assert_eq!(drain(&job, "node3").0, 0, "{}", job.printed());
+    signal(&latest(&job, 2).pids, Signal::STOP);
+    job.await_cue("rank 2 is on node5");
+    finish(&site, job);
 }
 
 #[test]
@@ -205,6 +257,27 @@ fn a_loss_in_the_middle_of_a_move_loses_no_checkpoint() {
     }
 }
 
+/// The job has only the spares that the move has taken. On these links the hand-over lasts for seconds.
+#[test]
+fn the_recruits_of_a_move_take_the_ranks_of_a_node_that_is_lost_in_it() {
+    for victim in [1, 2] {
+        let site = Site::new();
+        let job = limping(&site, 1, "state=5000000").options("--bandwidth 100mbit").layout("4x1");
+        let job = job.env("SHOAL_COMPRESSION", "off").start(UNDER_WAY);
+        let (keeper, recruit) = (latest(&job, victim).pids[1], process_numbered(&job, 4));
+        let mut drain = drain_command(&job, "node1").spawn().unwrap();
+        job.await_printed("a hand-over", |_| {
+            let files = fs::read_dir(format!("/proc/{recruit}/fd")).unwrap().flatten();
+            files
+                .flat_map(|it| fs::read_link(it.path()))
+                .any(|it| it.to_string_lossy().contains("checkpoint-"))
+        });
+        signal(&[keeper], Signal::KILL);
+        drain.wait().unwrap();
+        assert!(finish(&site, job).contains(&format!("rank {victim} is on node4")));
+    }
+}
+
 #[test]
 fn a_rank_that_moves_in_with_its_partner_keeps_a_copy_elsewhere() {
     let site = Site::new();
@@ -240,7 +313,9 @@ fn process_numbered(job: &Running, number: usize) -> Pid {
     let (mut unseen, mark) = (vec![job.pid().to_string()], format!("\0PMI_RANK={number}\0"));
     while let Some(pid) = unseen.pop() {
         let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
-        if format!("\0{}", String::from_utf8_lossy(&environment)).contains(&mark) {
+        let is_warden =
+            fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "shoal-warden\n");
+        if format!("\0{}", String::from_utf8_lossy(&environment)).contains(&mark) && !is_warden {
             return Pid::from_raw(pid.parse().unwrap()).unwrap();
         }
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
@@ -308,18 +383,27 @@ fn pause_until(job: &Running, cue: &str) {
 }
 
 #[test]
-fn a_node_that_keeps_pausing_is_replaced() {
+fn a_node_that_keeps_pausing_is_replaced_on_request() {
     let site = Site::new();
-    let job = start(&site, 4, "");
+    let job = limping(&site, 4, "").env("SHOAL_REPLACE_SLOW_NODES", "on").layout("3x2").start(UNDER_WAY);
     pause_until(&job, "to move the ranks from node node1, which keeps pausing");
     let printed = finish(&site, job);
     assert!(starts(&printed, 2)[1].node == "node3" && !printed.contains("going on from"), "{printed}");
 }
 
+/// Any new start would refuse this model.
+#[test]
+fn by_default_a_limping_node_is_only_named() {
+    let site = Site::new();
+    let job = start(&site, 4, "forgets=yes");
+    pause_until(&job, "It is not replaced, since SHOAL_REPLACE_SLOW_NODES is off");
+    assert_eq!(starts(&finish(&site, job), 0).len(), 1);
+}
+
 #[test]
 fn the_last_nodes_worth_of_spares_is_kept_and_the_limping_node_named_once() {
     let site = Site::new();
-    let job = start(&site, 3, "");
+    let job = limping(&site, 3, "").env("SHOAL_REPLACE_SLOW_NODES", "on").layout("3x2").start(UNDER_WAY);
     pause_until(&job, "warning: node node1 slows the job down: it keeps pausing");
     let printed = finish(&site, job);
     assert!(

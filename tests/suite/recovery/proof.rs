@@ -77,6 +77,19 @@ impl Model {
         run
     }
 
+    /// The check refuses it for this `array`, or else it is right.
+    #[track_caller]
+    fn assert_never_wrong(&self, settings: &str, habits: &str, array: &str) {
+        let run = self.run(settings, habits);
+        if run.status.success() {
+            assert!(run.stderr.contains(" from checkpoint "), "{run}");
+            assert_eq!(run.value("result"), self.run("", habits).value("result"), "{run}");
+        } else {
+            assert_failed(&run, "has other values in");
+            assert_failed(&run, &format!("`{array}`"));
+        }
+    }
+
     #[track_caller]
     fn assert_proved_at_once(&self, settings: &str, habits: &str) {
         let run = self.assert_right(settings, habits);
@@ -179,10 +192,78 @@ fn a_checkpoint_of_the_level_before_is_refused_though_every_second_step_matches(
 }
 
 #[test]
-fn neither_a_monitor_nor_a_diagnostic_is_taken_for_forgotten_state() {
+fn a_monitor_is_not_taken_for_forgotten_state() {
     for settings in ["CRASHES=12", "CRASHES=14", "CRASHES=22", "SHOAL_PROOF=rehearse"] {
         c().assert_right(settings, "monitors");
-        c().assert_right(settings, "diagnoses");
+        c().assert_right(settings, "monitors_alike");
+    }
+    c().assert_refused("CRASHES=14", "monitors_alike forgets_speed", "height");
+}
+
+/// Each of these could as well be forgotten state, and all fresh passes agree on it.
+#[test]
+fn no_difference_is_excused_for_its_size_or_its_place() {
+    for (habits, array) in [
+        ("halves_once", "share"),
+        ("clears", "edged"),
+        ("diagnoses", "timers"),
+        ("steady_padding", "buoys"),
+        ("many_timers forgets_on_rank_2", "soil"),
+    ] {
+        c().assert_refused("CRASHES=19", habits, array);
+    }
+    c().assert_warned("many_timers", "many_timers");
+}
+
+/// Both models are right, and their refusals are known issues.
+#[test]
+fn a_diagnostic_or_steady_padding_never_ends_on_a_wrong_result() {
+    for settings in ["CRASHES=12", "CRASHES=14", "CRASHES=22", "SHOAL_PROOF=rehearse"] {
+        c().assert_never_wrong(settings, "diagnoses", "timers");
+    }
+    c().assert_never_wrong("CRASHES=17", "steady_padding", "buoys");
+}
+
+#[test]
+fn a_count_of_restarts_is_no_forgotten_state_early_in_an_interval_either() {
+    c().assert_right("CRASHES=17", "counts_restarts");
+}
+
+#[test]
+fn cells_that_only_the_set_up_has_written_are_no_forgotten_state() {
+    for habits in [
+        "fills_edge",
+        "fills_edge commits_first counts_first",
+        "counts_restarts",
+        "counts_restarts counts_commits commits_first",
+    ] {
+        let run = c().assert_right("CRASHES=19", habits);
+        assert!(!run.stderr.contains("warning: the"), "{run}");
+    }
+    c().assert_refused("CRASHES=19", "fills_edge forgets_speed", "height");
+}
+
+#[test]
+fn results_that_the_set_up_has_wiped_are_not_excused() {
+    c().assert_refused("CRASHES=19", "wipes_series counts_first", "series");
+    c().assert_refused("CRASHES=19", "wipes_count", "floods");
+}
+
+#[test]
+fn commits_at_different_steps_are_not_compared_though_their_count_is_the_same() {
+    let run = c().run("", "commits_when_fresh counts_commits crashes_late");
+    assert!(run.status.success() && run.stderr.contains("going on from checkpoint 3"), "{run}");
+    assert_eq!(run.value("result"), c().run("", "").value("result"));
+}
+
+#[test]
+fn a_commit_of_the_restored_state_is_no_progress() {
+    for (settings, habits, cause) in [
+        ("", "", "3 times with no new checkpoint"),
+        ("", "counts_commits", "3 times with no new checkpoint"),
+        ("SHOAL_PROOF=off", "", "times before its second commit"),
+    ] {
+        assert_failed(&c().run(settings, &format!("always_crashes commits_first {habits}")), cause);
     }
 }
 
@@ -262,13 +343,22 @@ fn a_late_refusal_leaves_the_disk_what_it_had_before_the_recovery() {
     assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{resumed}");
 }
 
+#[test]
+fn a_late_refusal_saves_the_checkpoint_from_which_the_recovery_started() {
+    let site = Site::new();
+    let run = c().run_in(&site, "", "CRASHES=15 SHOAL_CHECKPOINT_INTERVAL=1h", "forgets_speed");
+    assert_failed(&run, "may be wrong");
+    let resumed = c().run_in(&site, "", "SHOAL_RESUME=on SHOAL_PROOF=off", "forgets_speed");
+    assert!(resumed.stderr.contains("checkpoint 3 is read from"), "{run}{resumed}");
+}
+
 /// The keepers put checkpoint 3 on disk as the job fails. Or the models have, and have waited for their records to be there too.
 const WAYS_TO_DISK: [(&str, &str); 2] = [("SHOAL_CHECKPOINT_INTERVAL=1h", ""), ("", "waits")];
 
 #[test]
 fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
     for (settings, habit) in WAYS_TO_DISK {
-        for mistake in ["forgets_position", "forgets_speed commits_first", "leaps"] {
+        for mistake in ["forgets_position", "forgets_speed commits_first", "leaps", "forgets_push"] {
             let habits = format!("{mistake} {habit}");
             let site = c().fail_for_good(&format!("CRASHES=17 {settings}"), &habits);
             assert_failed(&c().resume(&site, &habits), REFUSAL);
@@ -277,7 +367,7 @@ fn a_job_that_resumes_is_held_to_the_steps_that_the_last_had_made() {
 }
 
 #[test]
-fn a_job_that_resumes_rehearses_as_many_steps_as_the_difference_took() {
+fn a_job_that_resumes_is_held_to_a_difference_that_takes_several_steps() {
     let habits = "forgets_late commits_first";
     let site = c().fail_for_good("CRASHES=20 SHOAL_CHECKPOINT_INTERVAL=1h", habits);
     assert_failed(&c().resume(&site, habits), REFUSAL);
@@ -306,11 +396,18 @@ fn a_job_that_resumes_repeats_no_step_without_a_whole_record_though_it_has_a_tim
 }
 
 #[test]
-fn neither_a_timer_nor_another_input_has_a_job_refused_that_resumes() {
-    for (setting, habits) in [("", "timer waits"), ("RAIN=2", "waits"), ("RAIN=2", "commits_first waits")] {
+fn a_job_that_resumes_may_have_a_timer_but_another_input_only_with_the_proof_off() {
+    let run = c().resume(&c().fail_for_good("CRASHES=17", "timer waits"), "timer waits");
+    assert!(run.status.success() && run.stderr.contains(WARNING), "{run}");
+    assert_eq!(run.value("result"), c().run("", "").value("result"));
+    for habits in ["waits", "commits_first waits"] {
         let site = c().fail_for_good("CRASHES=17", habits);
-        let run = c().run_in(&site, "", &format!("SHOAL_RESUME=on {setting}"), habits);
-        assert!(run.status.success() && run.stderr.contains("to check the recovery from"), "{run}");
+        assert_failed(
+            &c().run_in(&site, "", "SHOAL_RESUME=on RAIN=2", habits),
+            "other inputs or another build",
+        );
+        let run = c().run_in(&site, "", "SHOAL_RESUME=on RAIN=2 SHOAL_PROOF=off", habits);
+        assert!(run.status.success() && run.stderr.contains(" is read from "), "{run}");
     }
 }
 
@@ -365,13 +462,8 @@ fn no_check_repeats_or_loses_what_follows_a_wait() {
 }
 
 #[test]
-fn timers_padding_and_counts_of_restarts_only_cause_a_warning() {
-    for (habit, array) in [
-        ("timer", "seconds"),
-        ("padding", "buoys"),
-        ("steady_padding", "buoys"),
-        ("counts_restarts", "restarts"),
-    ] {
+fn timers_and_padding_that_vary_only_cause_a_warning() {
+    for (habit, array) in [("timer", "seconds"), ("padding", "buoys")] {
         c().assert_warned(habit, array);
     }
     // A clock of seconds may not have moved at all.

@@ -125,6 +125,14 @@ fn a_lost_node_ends_a_job_without_spares() {
 }
 
 #[test]
+fn the_hook_is_told_the_start_that_a_requeued_job_was_given() {
+    let site = Site::new();
+    let job = job(&site, "crash").layout("3x2").options("--restarts 1").env("SHOAL_JOB_START", "1234.5");
+    let run = job.env("SHOAL_BEFORE_RESTART", "echo $SHOAL_JOB_START > told; exit 5").run();
+    assert_eq!(fs::read_to_string(site.path("told")).unwrap(), "1234.500\n", "{run}");
+}
+
+#[test]
 fn a_hook_that_fails_ends_the_job() {
     fails("crash", "--restarts 3", "exit 5", "start hook", "has failed (exit status: 5)");
 }
@@ -171,6 +179,16 @@ fn the_end_of_the_job_wakes_no_hook_that_is_held() {
 #[test]
 fn a_hook_whose_keeper_is_frozen_is_held_and_runs_on_the_spare() {
     let trouble = "kill -STOP $KEEPER; until [ -e start ]; do sleep 0.05; done; echo stale >> events";
+    outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
+}
+
+/// Nothing of the node runs but the hook, as when that is the first to wake. The keeper wakes once the hook is dead, and so in time.
+#[test]
+fn a_hook_dies_with_its_lease_though_its_warden_is_paused_and_is_begun_again() {
+    let trouble = r#"warden=$(pgrep -P $KEEPER | grep -vx $PPID) || exit
+        until [ $(ps -o pgid= -p $warden) = $warden ]; do sleep 0.05; done; sleep 0.2; kill -STOP $warden $KEEPER
+        setsid sh -c "(while [ -e /proc/$$/exe ]; do sleep 0.05; done; kill -CONT $KEEPER) > /dev/null 2>&1 &"
+        until [ -e start ]; do sleep 0.05; done; echo stale >> events"#;
     outlives("crash", "--restarts 1 --spares 2", trouble, "start hook hook done start");
 }
 

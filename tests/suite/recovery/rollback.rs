@@ -244,7 +244,9 @@ fn a_failed_write_to_disk_raises_nothing_in_python() {
     let job = job.env("PYTHONPATH", built("prefix/lib/python", "make").to_str().unwrap());
     let run =
         job.env("SHOAL_CHECKPOINT_DIR", folder.path().join("saved").to_str().unwrap()).layout("1x1").run();
-    assert!(run.status.success() && run.stdout == "True\nFalse\n", "{run}");
+    assert!(run.stdout == "True\nFalse\n" && !run.stderr.contains("Traceback"), "{run}");
+    // The model has ended well, but its last checkpoint is lost.
+    assert_failed(&run, "so the job has failed");
 }
 
 #[test]

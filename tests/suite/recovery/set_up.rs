@@ -39,7 +39,7 @@ fn each_habit_outlives(settings: &str, options: &str) {
 }
 
 #[test]
-fn a_file_that_another_process_has_mapped_stays_shared_with_a_repeated_set_up() {
+fn a_file_that_another_process_has_mapped_is_shared_again_after_a_repeated_set_up() {
     let (site, model) = (Site::new(), Program::test("shared_board"));
     fs::write(site.path("board"), [0; 4]).unwrap();
     let script =
@@ -121,9 +121,9 @@ fn a_series_outlives_a_job_that_resumes_and_one_that_is_refused() {
 
 #[test]
 fn a_set_up_may_again_make_the_names_that_must_not_be_there() {
-    for settings in ["", "AT=3", "VICTIM=0"] {
+    for settings in ["", "AT=3", "VICTIM=0", "VICTIM=0 FATE=keeper"] {
         let site = Site::new();
-        assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", ""));
+        assert_whole(&site, "out/series", "heads", &run(&site, settings, "claims", "--spares 1"));
     }
 }
 
@@ -200,8 +200,10 @@ fn run_python(site: &Site, settings: &str, arguments: &str) -> Run {
 }
 
 #[test]
-fn a_series_outlives_what_a_script_does_before_its_imports() {
-    let site = Site::new();
+fn a_series_outlives_a_scripts_set_up_unless_that_is_refused_for_preceding_its_keeper() {
+    let (site, late) = (Site::new(), Site::new());
+    assert_failed(&run_python(&late, "LATE=1", ""), "series before its keeper takes over");
+    assert_eq!(fs::read_to_string(late.path("series")).unwrap(), "head\n");
     assert_whole(&site, "series", "keeps", &run_python(&site, "", ""));
 }
 
@@ -210,7 +212,7 @@ fn a_job_does_not_resume_with_a_series_that_was_cut_before_its_keeper_began() {
     let site = Site::new();
     assert_failed(&run_python(&site, "", "aborts"), "MPI_Abort");
     assert_failed(
-        &run_python(&site, "SHOAL_RESUME=on", "aborts"),
+        &run_python(&site, "SHOAL_RESUME=on LATE=1", "aborts"),
         "but a wrapper or a command has since cut it to 5",
     );
 }

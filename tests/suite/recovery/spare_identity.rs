@@ -56,3 +56,20 @@ fn under_multi_prog_a_spare_must_be_a_copy_with_the_same_arguments() {
     fs::write(&namesake, [fs::read(&namesake).unwrap(), vec![1]].concat()).unwrap();
     assert_refused(&run(&command));
 }
+
+#[test]
+fn in_a_recovery_by_hand_a_spare_must_have_the_ranks_variables_or_its_role() {
+    let folder = tempfile::tempdir().unwrap();
+    let (wrapper, program) = (folder.path().join("wrapper"), Program::test("out_of_touch"));
+    fs::write(&wrapper, format!("INFLOW=$((PMI_RANK == 1)) exec {} inflow", program.path().display()))
+        .unwrap();
+    for (name, value, outcome) in [
+        ("SHOAL_ROLE", "", "arguments or variables"),
+        ("SHOAL_ROLE", "river", "replaced"),
+        ("SHOAL_HOST_VARIABLES", "INFLOW", "replaced"),
+    ] {
+        let job = Program::at("/bin/sh").job(&wrapper.display().to_string()).layout("3x1");
+        let run = job.options("--spares 1").env(name, value).run();
+        assert_eq!(run.stdout.matches(outcome).count(), 2, "{run}");
+    }
+}

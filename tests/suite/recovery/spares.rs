@@ -162,7 +162,13 @@ fn a_rank_that_exits_with_a_failure_is_respawned() {
 
 #[test]
 fn a_respawned_process_waits_for_a_job_that_is_silent() {
-    let run = relieved("silence", "--respawn").run();
+    let folder = TempDir::new().unwrap();
+    let stopped = folder.path().join("stopped");
+    output(Command::new("mkfifo").arg(&stopped));
+    let script = r#"read -r groups < "$0" && sleep 13 && kill -CONT $groups"#;
+    let mut waker = Command::new("sh").args(["-c", script]).arg(&stopped).spawn().unwrap();
+    let run = relieved("silence", "--respawn").env("STOPPED", stopped.to_str().unwrap()).run();
+    waker.kill().and_then(|()| waker.wait()).unwrap();
     assert!(run.status.success() && run.stdout.contains("finished"), "{run}");
 }
 
@@ -399,7 +405,8 @@ fn a_rank_that_was_left_out_and_stays_stopped_is_respawned() {
 #[test]
 fn a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none() {
     let job = Program::test("relieved").job("input-before-by-hand").layout("1x1").options("--spares 1");
-    let runs = job.run_on_machines(4);
+    // Each launcher is told its own start.
+    let runs = job.env("SHOAL_HOST_VARIABLES", "LAUNCHED_S").run_on_machines(4);
     assert!(runs[3].status.success() && runs[3].stdout.contains("finished"), "{}", runs[3]);
 }
 

@@ -43,7 +43,19 @@ fn a_commit_fails_if_it_cannot_write_out_a_unit() {
 
 #[test]
 fn a_commit_writes_out_a_stream_that_leads_to_a_pipe() {
-    recovers_with_whole_series(&Program::test("hidden_series"), "");
+    let (site, program) = (Site::new(), Program::test("hidden_series"));
+    // A reader that is older than the keeper outlives each pass.
+    let script = format!("exec {} 3> >(exec cat >> series)", program.path().display());
+    std::fs::write(site.path("script"), script).unwrap();
+    let run = site.job("", &Program::at("/bin/bash"), "script").layout("3x1").run();
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    site.shell("timeout 60 sh -c 'until grep -qx 40 series; do sleep 0.01; done' && seq 40 | cmp - series");
+}
+
+#[test]
+fn a_commit_refuses_a_pipe_to_the_models_own_child() {
+    let run = run(&Site::new(), &Program::test("hidden_series"), "popen");
+    assert_failed(&run, "a commit cannot keep what is written to the pipe to `");
 }
 
 #[test]

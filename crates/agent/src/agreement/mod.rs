@@ -6,7 +6,22 @@
 //! the first try of each phase.
 //!
 //! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [coordinator] for a vote, and waits
-//! until the [`FailureLog`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
+//! until the [`FailureLog`] shows that member as failed. docs/design/failures.md has the terms used below.
+//!
+//! # Why at most one side goes on
+//!
+//! The proof uses no clock. It rests on one fact: whoever knows that a process is dead or withdrawn knows all that its node knew
+//! then, since only that node can say so, and logs travel whole.
+//!
+//! **Each term has one proposal.** Take two sets of ayes, A and B. If no process of A is in B or known to B's coordinator as gone,
+//! then all of A count against B, so B is larger. That cannot also hold the other way round. So they share a node, or one coordinator
+//! knows the end of a voter for the other, and with it that ballot and proposal. Either way Paxos holds, so all logs are stages of
+//! one history, and evictions never cross.
+//!
+//! **Each agreement has one decision.** Take proposers P and Q, each with a member that its own log shows alive. Each needs the
+//! other's node, unless its log shows all members there as failed. Suppose that both logs do. If Q's member is dead or withdrawn in
+//! P's log, P knows all that Q knew, including the failure of P's own member: a contradiction. Otherwise each log evicts a process
+//! that the other does not, which one history rules out.
 
 mod coordinator;
 mod proposer;

@@ -124,11 +124,14 @@ impl Recruiter {
         let (mut secured, mut givers) = (RangeSet::default(), Vec::new());
         // What the nodes that have yet to grant anything should give, and since when the longest has been asked.
         let (mut expected, mut waits_since) = (0, None::<Duration>);
+        // Whether a silent node of spares may yet be heard, since an outage has only lately ended.
+        let (excused, mut may_be_more) = (context.detector.excused(job, clock).intersection(&idle), false);
         for node in job.nodes_of(&idle) {
             let wanted = count.saturating_sub(secured.len() + expected).min(idle.within(job.on(node)).len());
             if context.detector.is_absent(job, node, clock, SILENCE) {
                 // The node is not being asked, so its deadline starts afresh if it comes back.
                 self.0.remove(&node);
+                may_be_more |= !excused.within(job.on(node)).is_empty();
                 continue;
             }
             if wanted == 0 || self.0.get(&node).is_some_and(|request| request.retry.is_past_deadline(context))
@@ -166,6 +169,10 @@ impl Recruiter {
             if clock >= since + LONGEST_RETRY {
                 self.hail(context, transmitter, key, job.nodes_of(&idle));
             }
+            return None;
+        }
+        if secured.len() < count && may_be_more {
+            self.confirm(context, transmitter, key, &givers);
             return None;
         }
         if secured.len() < count {

@@ -84,6 +84,18 @@ fn the_deadlines_of_mute_nodes_of_spares_run_together() {
 }
 
 #[test]
+fn after_an_outage_spares_have_as_long_to_be_heard_as_other_nodes() {
+    for (lag, spares) in [(3.0, RangeSet::of(6)), (20.0, RangeSet::EMPTY)] {
+        let mut cluster = with_spares(1);
+        cluster.run_with(12.0, |_, _, _| false);
+        rebuild(&mut cluster, 0, 0);
+        cluster.run_with(lag, |from, to, _| from != 6 && to != 6);
+        cluster.run(3.0);
+        assert_eq!(spares_given(&cluster, 0), Some(spares));
+    }
+}
+
+#[test]
 fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
     let mut cluster = with_spares(5);
     rebuild(&mut cluster, 0, 1);

@@ -10,6 +10,7 @@ mod judge;
 mod limits;
 mod survey;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,9 @@ use self::judge::{Case, Judge, Ruling};
 use self::limits::WINDOW;
 use self::survey::{Meter, own_node};
 use crate::checkpoints::Checkpoints;
+use crate::code::Code;
 use crate::error::Result;
-use crate::{announce, first_rank, share};
+use crate::{announce, first_of, first_rank, share};
 
 const NAME: &str = "checkpoint-moves";
 
@@ -98,6 +100,7 @@ impl Mover {
     fn replace(
         &mut self,
         comm: &Communicator,
+        code: &Code,
         case: &Case,
         objection: Option<&str>,
     ) -> Result<Option<Motion>> {
@@ -105,8 +108,12 @@ impl Mover {
         let name = name_of_node(comm, first)?;
         let largest = layout.most_locals();
         let recruits = count_recruits(comm, &name, layout.ranks_on(case.node).count(), largest)?;
-        let objection = objection.or((!self.may_replace).then_some("SHOAL_REPLACE_SLOW_NODES is off"));
-        let objection: Option<String> = share(comm, &objection.map(String::from), 0)?;
+        let is_off = "SHOAL_REPLACE_SLOW_NODES is off; `shoal drain` moves its ranks to spares";
+        let objection = objection.or((!self.may_replace).then_some(is_off));
+        let objection = match share(comm, &objection.map(String::from), 0)? {
+            None => doubt_restart(comm, code, own_node(comm) == case.node)?,
+            objection => objection,
+        };
         if let (Some(recruits), None) = (recruits, &objection) {
             self.knowledge.change(|it| it.judge.note_move(case))?;
             let plan = Plan::Away { recruits, is_leaving: own_node(comm) == case.node };
@@ -132,7 +139,7 @@ impl Mover {
 impl Checkpoints<'_> {
     /// Returns whether ranks are to move after this commit. All ranks call it if any [wants that](Mover::wants_review).
     pub(crate) fn review_nodes(&mut self) -> Result<bool> {
-        let (comm, mover) = (&self.comm, &mut self.mover);
+        let (comm, code, mover) = (&self.comm, &self.code, &mut self.mover);
         let Some(proof) = self.proof.as_mut().filter(|it| it.may_move()) else { return Ok(false) };
         let own = [
             mover.meter.time() >= WINDOW,
@@ -154,18 +161,18 @@ impl Checkpoints<'_> {
         let is_on_trial = mover.knowledge.judge.is_trying_move() || !proof.is_done();
         let motion = match ruling {
             _ if is_ending => None,
-            Ruling::Futile if !is_settled => Some(Motion {
+            Ruling::Futile if !is_settled && doubt_restart(comm, code, false)?.is_none() => Some(Motion {
                 why: "back on the old node, since the move has not helped".into(),
                 plan: Plan::Back,
             }),
-            _ if is_draining && !is_fixed => drain(comm, own[5])?,
+            _ if is_draining && !is_fixed => drain(comm, code, own[5])?,
             Ruling::Limps(case) => {
                 let objection = match (is_fixed, proof.is_on) {
                     (true, _) => Some("the program entered its keeper only at the loop"),
                     (_, false) => Some("no check could show that the model goes on as it would have"),
                     _ => None,
                 };
-                mover.replace(comm, &case, objection)?
+                mover.replace(comm, code, &case, objection)?
             }
             _ => None,
         };
@@ -181,8 +188,14 @@ impl Checkpoints<'_> {
     }
 }
 
+/// Why a new pass could fail where this one would go on. All ranks call it.
+fn doubt_restart(comm: &Communicator, code: &Code, is_leaving: bool) -> Result<Option<String>> {
+    let changed = |file: &PathBuf| format!("{} has changed since the model read it", file.display());
+    first_of(comm, moves::objection(is_leaving).or_else(|| code.touched().first().map(changed)))
+}
+
 /// Moves the whole node of the first rank that `is_asked` to, or else refuses that. All ranks call it.
-fn drain(comm: &Communicator, is_asked: bool) -> Result<Option<Motion>> {
+fn drain(comm: &Communicator, code: &Code, is_asked: bool) -> Result<Option<Motion>> {
     let first = first_rank(comm, is_asked)?.expect("some rank is asked");
     let (node, name) = (comm.layout().node_of(first), name_of_node(comm, first)?);
     let is_leaving = own_node(comm) == node;
@@ -193,7 +206,12 @@ fn drain(comm: &Communicator, is_asked: bool) -> Result<Option<Motion>> {
         }
         return Ok(None);
     }
+    let doubt = doubt_restart(comm, code, is_leaving)?;
+    if let Some(doubt) = doubt.as_ref().filter(|_| comm.rank() == 0) {
+        announce(format_args!("node {name} is not drained, since the model could not start again: {doubt}"));
+    }
     let recruits = count_recruits(comm, &name, comm.layout().ranks_on(node).count(), 0)?;
+    let recruits = recruits.filter(|_| doubt.is_none());
     if is_leaving {
         moves::ask_to_drain(if recruits.is_some() { Duration::MAX } else { Duration::ZERO });
     }

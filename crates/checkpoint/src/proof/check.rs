@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::counters::Counter;
-use super::digest::{Difference, Digest};
-use super::limits::{SMALL_BYTES, TABLE_BYTES, TIME_LEVELS};
+use shoal_program::exit::CallPath;
+
+use super::counters::{Counter, Find};
+use super::digest::Digest;
+use super::limits::SMALL_BYTES;
 use super::record::{Lessons, Look, Moment, Record, Trial};
+use super::set_up::SetUp;
 
 #[derive(Default)]
 pub struct Check {
     pub record: Record,
-    /// Whether an earlier job has made that. Its inputs, build or processors may have been others.
-    pub is_inherited: bool,
-    /// The most arrays that have differed at one look, and the depth of the first such look.
-    widest: (usize, u64),
+    pub set_up: Option<SetUp>,
     /// The arrays as the checkpoint has them.
     pub committed: BTreeMap<String, Digest>,
     /// The places in the record of the looks that this pass has yet to reach.
@@ -21,6 +21,8 @@ pub struct Check {
     /// The place of the one that shows most, of those that it has reached, and what this pass had then.
     /// Earlier ones do not count, since a model may fill its halos after a restore, and otherwise later in a step.
     deepest: Option<(usize, Look)>,
+    /// What those would have been without the set-up's writes.
+    undone: BTreeMap<String, Digest>,
     /// Whether that has shown a lag, which later looks may hide again.
     has_lagged: bool,
     /// Whether that has only the counters, since their values do not show that the moments are the same.
@@ -51,7 +53,7 @@ pub enum Stepping {
 pub struct Finding {
     /// Those that differ, as they would if the model had forgotten something.
     pub suspects: Vec<String>,
-    /// Those that differ, but may do so in a right model.
+    /// Those that differ, as they have between two fresh passes, or by a race's rounding.
     pub excused: Vec<String>,
     /// Whether at least a whole step has been compared.
     pub is_enough: bool,
@@ -64,19 +66,15 @@ fn note_variation<'a>(
     first: &BTreeMap<String, Digest>,
     arrays: impl Iterator<Item = (&'a String, &'a Digest)>,
 ) {
-    for (name, digest) in arrays {
-        let difference = first.get(name).map_or(Difference::None, |it| it.difference(digest));
-        if difference != Difference::None {
-            lessons.varying.insert(name.clone());
-            lessons.is_unsteady |= digest.bytes > SMALL_BYTES && difference != Difference::Padding;
-            lessons.is_erratic |= digest.bytes > TABLE_BYTES && difference != Difference::Padding;
-        }
+    for (name, digest) in arrays.filter(|(name, now)| first.get(*name).is_some_and(|then| then != *now)) {
+        lessons.varying.insert(name.clone());
+        lessons.is_unsteady |= digest.bytes > SMALL_BYTES;
     }
 }
 
 impl Check {
-    pub fn new(record: Record, committed: BTreeMap<String, Digest>) -> Self {
-        Self { ahead: (0..record.looks.len()).collect(), record, committed, ..Self::default() }
+    pub fn new(record: Record, committed: BTreeMap<String, Digest>, set_up: Option<SetUp>) -> Self {
+        Self { ahead: (0..record.looks.len()).collect(), record, committed, set_up, ..Self::default() }
     }
 
     pub fn has_seen_all(&self) -> bool {
@@ -86,7 +84,7 @@ impl Check {
     /// For a call that has found `changed` counters, of `all`. Returns the look to which it corresponds.
     pub fn reach_call(&mut self, call: &str, changed: &[Counter], all: &[Counter]) -> Option<Pairing> {
         let counters = |place: usize| match &self.record.looks[place].moment {
-            Moment::Call(counters, _) => &counters[..],
+            Moment::Call(counters, ..) => &counters[..],
             Moment::Commit(_) => &[],
         };
         let find = |matches: &dyn Fn(&Counter, &Counter) -> bool| {
@@ -96,7 +94,7 @@ impl Check {
         // One is enough. Another may be a timer, or be wrong by now.
         // Another call is at another place in the step, as when a monitor counts its steps from the start of the process.
         let is_same_call =
-            |&place: &usize| matches!(&self.record.looks[place].moment, Moment::Call(_, it) if it == call);
+            |&place: &usize| matches!(&self.record.looks[place].moment, Moment::Call(_, it, _) if it == call);
         let pairing = find(&|now, then| now == then).filter(is_same_call).map(Pairing::ByValue);
         let is_past = |then: &Counter| all.iter().any(|now| now.is(then) && now.changes >= then.changes);
         let is_over = |place| !counters(place).is_empty() && counters(place).iter().all(is_past);
@@ -105,16 +103,35 @@ impl Check {
         pairing.or(by_count.map(Pairing::ByCount))
     }
 
-    /// The same for a commit. A model that commits by the clock may do so at another step.
+    /// The same for a commit. A model that commits by the clock may do so at another step, though its count of commits is the same.
     pub fn reach_commit(&self, all: &[Counter]) -> Option<Pairing> {
-        let is_same = |then: &Counter| all.iter().any(|now| now.is(then) && now.value == then.value);
-        self.ahead.iter().copied().find(|&place| {
-            matches!(&self.record.looks[place].moment, Moment::Commit(it) if it.is_empty() || it.iter().any(is_same))
-        }).map(Pairing::ByValue)
+        let has_value = |then: &Counter| all.iter().any(|now| now.is(then) && now.value == then.value);
+        let is_elsewhere = |then: &Counter| {
+            !has_value(then) && all.iter().any(|now| now.is(then) && now.changes != then.changes)
+        };
+        let is_reached = |&place: &usize| match &self.record.looks[place].moment {
+            Moment::Commit(it) => it.is_empty() || it.iter().any(has_value) && !it.iter().any(is_elsewhere),
+            Moment::Call(..) => false,
+        };
+        self.ahead.iter().copied().find(is_reached).map(Pairing::ByValue)
+    }
+
+    /// A monitor may also make the step's own call, from another place in the program. But a compiler may copy a loop, so a look
+    /// from another place still counts if it finds the record's `arrays`.
+    pub fn heed_path(&self, pairing: Pairing, path: CallPath, arrays: &BTreeMap<String, Digest>) -> Pairing {
+        let Pairing::ByValue(place) = pairing else { return pairing };
+        match &self.record.looks[place] {
+            Look { moment: Moment::Call(.., then), arrays: recorded }
+                if then.is_apart_from(path) && recorded != arrays =>
+            {
+                Pairing::ByCount(place)
+            }
+            _ => pairing,
+        }
     }
 
     fn is_idle(&self, name: &str, digest: &Digest) -> bool {
-        self.committed.get(name).is_some_and(|it| it.has_bytes_of(digest))
+        self.committed.get(name) == Some(digest)
     }
 
     /// Those of `arrays` that are not as the checkpoint has them.
@@ -151,14 +168,7 @@ impl Check {
         })
     }
 
-    /// Whether only what followed the commit has written to an array, as output may to a diagnostic. No step has, in either pass.
-    fn is_written_by_no_step(&self, name: &str, place: usize, now: &Digest) -> bool {
-        let [first, then] = [0, place].map(|it| self.record.looks[it].arrays.get(name));
-        let is_first_a_call = matches!(self.record.looks[0].moment, Moment::Call(..));
-        is_first_a_call && !self.has_lagged && first == then && self.is_idle(name, now)
-    }
-
-    pub fn compare(&mut self, pairing: Pairing, mut arrays: BTreeMap<String, Digest>) {
+    pub fn compare(&mut self, pairing: Pairing, mut arrays: BTreeMap<String, Digest>, find: Find) {
         let (Pairing::ByValue(place) | Pairing::ByCount(place)) = pairing;
         let (moment, is_by_count) =
             (self.record.looks[place].moment.clone(), pairing == Pairing::ByCount(place));
@@ -175,16 +185,9 @@ impl Check {
             || (!is_by_count, moment.depth()) >= (!self.is_paired_by_count, self.depth())
         {
             (self.deepest, self.is_paired_by_count) = (Some((place, Look { moment, arrays })), is_by_count);
+            let originals = &self.record.preface.originals;
+            self.undone = self.set_up.as_ref().map(|it| it.undone(originals, find)).unwrap_or_default();
         }
-        let differing = self.finding(&BTreeSet::new(), false).suspects.len();
-        if differing > self.widest.0 {
-            self.widest = (differing, self.depth());
-        }
-    }
-
-    /// How many changes of a counter it has taken for all the differences to show.
-    pub fn depth_of_differences(&self) -> u64 {
-        self.widest.1
     }
 
     /// The arrays whose changing has been compared. One that stood still says nothing of the steps that change it.
@@ -203,7 +206,9 @@ impl Check {
     /// Compares this pass with the fresh ones before it. It is called once, when no look can follow.
     pub fn teach(&mut self, lessons: &mut Lessons) {
         let (origin, Some((_, look))) = (self.record.preface.origin, &self.deepest) else { return };
-        let first = Trial { origin, passes: 0, look: look.clone(), at_commit: None };
+        let suspects =
+            self.finding(&lessons.varying, super::watch::is_race(lessons)).suspects.into_iter().collect();
+        let first = Trial { origin, passes: 0, look: look.clone(), suspects, at_commit: None };
         let mut trial = lessons.trial.take().filter(|it| it.origin == origin).unwrap_or(first);
         trial.passes += 1;
         self.is_astray = trial.look.moment != look.moment;
@@ -215,12 +220,13 @@ impl Check {
     }
 
     /// The same for this pass's `arrays` at its first commit, whether the record goes so far or not.
-    pub fn teach_at_commit(&self, lessons: &mut Lessons, arrays: BTreeMap<String, Digest>) {
+    pub fn teach_at_commit(&self, lessons: &mut Lessons, all: &[Counter], arrays: BTreeMap<String, Digest>) {
         if let Some(mut trial) = lessons.trial.take_if(|it| it.origin == self.record.preface.origin) {
-            if let Some(first) = &trial.at_commit {
+            // Arrays differ of course if the passes commit at different steps.
+            if let Some((_, first)) = trial.at_commit.as_ref().filter(|(counters, _)| counters == all) {
                 note_variation(lessons, first, arrays.iter());
             }
-            trial.at_commit.get_or_insert(arrays);
+            trial.at_commit.get_or_insert((all.into(), arrays));
             lessons.trial = Some(trial);
         }
     }
@@ -234,7 +240,7 @@ impl Check {
         matches!(look.moment, Moment::Call(..)) && self.record.preface.moved.contains(name)
     }
 
-    /// The `varying` arrays are left out. In a race, sums may be rounded differently.
+    /// The `varying` arrays are left out. In a race, sums may be rounded differently, though all fresh passes happen to agree.
     pub fn finding(&self, varying: &BTreeSet<String>, is_race: bool) -> Finding {
         let Some((place, look)) = self.deepest.as_ref().filter(|_| !self.is_astray) else {
             return Finding { is_doubtful: self.is_astray, ..Finding::default() };
@@ -244,26 +250,18 @@ impl Check {
         for (name, then) in &self.record.looks[*place].arrays {
             let Some(now) = look.arrays.get(name) else { continue };
             let was_idle = self.is_idle(name, then);
-            match then.difference(now) {
+            if self.may_be_elsewhere(name, look) {
                 // It may be memory that the model has left for good.
-                difference if self.may_be_elsewhere(name, look) => {
-                    finding.is_doubtful |=
-                        was_idle && then.bytes > 0 && finding.is_enough || difference != Difference::None
-                }
-                Difference::None => {}
-                // The counter may be counted up before the step's work, and only the set-up have changed the array.
-                _ if was_idle && !finding.is_enough => {}
-                _ if varying.contains(name) => finding.excused.push(name.clone()),
-                Difference::Padding => finding.excused.push(name.clone()),
-                Difference::Rounding if is_race => finding.excused.push(name.clone()),
-                // One of several time levels may stand still for some steps too.
-                _ if self.is_written_by_no_step(name, *place, now) => match look.moment.depth() {
-                    ..TIME_LEVELS => finding.is_doubtful = true,
-                    _ => finding.excused.push(name.clone()),
-                },
-                // Such as a count of the restarts, or the step of the last.
-                _ if was_idle && then.bytes <= size_of::<u64>() => finding.excused.push(name.clone()),
-                _ => finding.suspects.push(name.clone()),
+                finding.is_doubtful |= was_idle && then.bytes > 0 && finding.is_enough || then != now;
+            } else if then == now || self.undone.get(name) == Some(then) {
+                continue;
+            } else if was_idle && !finding.is_enough {
+                // The counter may be counted up before the step's work, so that no step has been compared.
+                continue;
+            } else if varying.contains(name) || is_race && then.differs_by_rounding(now) {
+                finding.excused.push(name.clone());
+            } else {
+                finding.suspects.push(name.clone());
             }
         }
         finding
@@ -272,7 +270,7 @@ impl Check {
     /// Where the model was at the look that counts.
     pub fn whereabouts(&self) -> String {
         match self.deepest.as_ref().map(|(_, look)| &look.moment) {
-            Some(Moment::Call(counters, _)) => match (counters[0].changes, &counters[0].name) {
+            Some(Moment::Call(counters, ..)) => match (counters[0].changes, &counters[0].name) {
                 (1, name) => format!("once `{name}` has changed"),
                 (changes, name) => format!("after {changes} changes of `{name}`"),
             },

@@ -57,7 +57,7 @@ pub fn choose(now: &Heads, before: &Heads) -> Vec<Counter> {
     let number = |value: &[u8]| value.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
     let mut ranked = Vec::new();
     for (name, head) in now {
-        let word_bytes = if head.contents == Contents::Doubles { 8 } else { 4 };
+        let word_bytes = head.contents.word_bytes();
         for (value, offset) in head.bytes.chunks(word_bytes).zip((0..).step_by(word_bytes)) {
             let counter = Counter { name: name.clone(), offset, value: value.into(), changes: 0 };
             let growth = number(value).wrapping_sub(number(counter.value_in(before).unwrap_or(value)));

@@ -1,4 +1,4 @@
-//! A few words that stand for an array's contents, and how two such differ.
+//! A few words that stand for an array's contents.
 
 use serde::{Deserialize, Serialize};
 use shoal_os::Region;
@@ -7,16 +7,16 @@ use super::limits::ROUNDING_ULPS;
 use crate::image::checksum;
 use crate::limits::COPY_BYTES;
 
-/// The weights of the sum run through the odd numbers below twice this. Every chunk has a whole number of such runs.
+/// The weights of a [`Gauge`] run through the odd numbers below twice this. Every chunk has a whole number of such runs.
 const WEIGHTS: usize = 256;
 
-/// What an array's bytes are, as far as that decides which differences are harmless.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What an array's bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contents {
     Integers,
     Singles,
     Doubles,
-    /// They may be structures, or `long double`s, and so have padding.
+    /// They may be structures.
     Bytes,
 }
 
@@ -36,26 +36,32 @@ impl Contents {
     pub fn are_reals(self) -> bool {
         matches!(self, Self::Singles | Self::Doubles)
     }
+
+    /// The unit in which the proof looks at single values.
+    pub fn word_bytes(self) -> usize {
+        if self == Self::Doubles { 8 } else { 4 }
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Two are equal if their arrays' bytes are.
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub bytes: usize,
-    contents: Contents,
     checksum: u64,
-    /// Of reals, a weighted sum of their bits, which rounding changes only a little.
-    /// Of bytes, one of those that cannot be padding.
+    gauge: Option<Gauge>,
+}
+
+/// A weighted sum of the bits of reals, which rounding changes only a little.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Gauge {
+    elements: usize,
     sum: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Difference {
-    None,
-    /// Only in the last bits of reals.
-    Rounding,
-    /// Only in bytes that could be padding.
-    Padding,
-    Real,
+impl PartialEq for Digest {
+    fn eq(&self, other: &Self) -> bool {
+        (self.bytes, self.checksum) == (other.bytes, other.checksum)
+    }
 }
 
 fn weighted_sum<const SIZE: usize>(bytes: &[u8], value: impl Fn([u8; SIZE]) -> u64) -> u64 {
@@ -63,93 +69,73 @@ fn weighted_sum<const SIZE: usize>(bytes: &[u8], value: impl Fn([u8; SIZE]) -> u
         let terms = run.iter().zip(0..).map(|(&it, place): (_, u64)| value(it).wrapping_mul(2 * place + 1));
         terms.fold(0, u64::wrapping_add)
     };
-    let (whole, rest) = bytes.as_chunks();
-    let last = rest.first().map_or(0, |&byte| byte.into());
-    whole.chunks(WEIGHTS).map(of_run).fold(last, u64::wrapping_add)
-}
-
-/// Padding follows a member, so the first of eight bytes is none. But that is 0 in a real with few digits, so that counts whole.
-fn without_padding(bytes: [u8; 8]) -> u64 {
-    let is_short_real = bytes[0] == 0 && (1e-19..1e19).contains(&f64::from_ne_bytes(bytes).abs());
-    if is_short_real { u64::from_be_bytes(bytes) } else { bytes[0].into() }
+    bytes.as_chunks().0.chunks(WEIGHTS).map(of_run).fold(0, u64::wrapping_add)
 }
 
 impl Digest {
     /// `buffer` is scratch.
-    pub fn of(region: &Region, contents: Contents, buffer: &mut Vec<u8>) -> Self {
-        let mut digest = Self { bytes: region.len(), contents, checksum: 0, sum: 0 };
+    pub fn of(region: &Region, buffer: &mut Vec<u8>) -> Self {
+        Self::of_edited(region, buffer, |_, _| {})
+    }
+
+    /// The same, but it can tell [rounding](Self::differs_by_rounding) if the array has reals.
+    pub fn of_typed(region: &Region, contents: Contents, buffer: &mut Vec<u8>) -> Self {
+        let mut sum = 0u64;
+        let digest = Self::of_edited(region, buffer, |_, chunk| {
+            sum = sum.wrapping_add(match contents {
+                Contents::Singles => weighted_sum(chunk, |it| u32::from_ne_bytes(it).into()),
+                Contents::Doubles => weighted_sum(chunk, u64::from_ne_bytes),
+                Contents::Integers | Contents::Bytes => 0,
+            })
+        });
+        let gauge = Gauge { elements: digest.bytes / contents.word_bytes(), sum };
+        Self { gauge: contents.are_reals().then_some(gauge), ..digest }
+    }
+
+    /// Whether two arrays of reals seem to differ only in their last bits.
+    pub fn differs_by_rounding(&self, other: &Self) -> bool {
+        self.gauge.zip(other.gauge).is_some_and(|(Gauge { elements, sum }, other)| {
+            let distance = (sum.wrapping_sub(other.sum) as i64).unsigned_abs();
+            elements == other.elements
+                && distance <= ROUNDING_ULPS * (elements * elements.min(WEIGHTS)) as u64
+        })
+    }
+
+    /// The same as [`Self::of`] for what `edit` makes of a copy of each chunk, whose offset it is told.
+    pub fn of_edited(region: &Region, buffer: &mut Vec<u8>, mut edit: impl FnMut(usize, &mut [u8])) -> Self {
+        let mut digest = Self { bytes: region.len(), checksum: 0, gauge: None };
         buffer.resize(buffer.len().max(region.len().min(COPY_BYTES)), 0);
         for offset in (0..region.len()).step_by(COPY_BYTES) {
             let chunk = &mut buffer[..COPY_BYTES.min(region.len() - offset)];
             region.read(offset, chunk);
+            edit(offset, chunk);
             digest.checksum =
                 checksum([digest.checksum, checksum(chunk)].map(u64::to_le_bytes).as_flattened());
-            digest.sum = digest.sum.wrapping_add(match contents {
-                Contents::Integers => 0,
-                Contents::Singles => weighted_sum(chunk, |it| u32::from_ne_bytes(it).into()),
-                Contents::Doubles => weighted_sum(chunk, u64::from_ne_bytes),
-                Contents::Bytes => weighted_sum(chunk, without_padding),
-            });
         }
         digest
-    }
-
-    pub fn has_bytes_of(&self, other: &Self) -> bool {
-        (self.bytes, self.checksum) == (other.bytes, other.checksum)
-    }
-
-    pub fn difference(&self, other: &Self) -> Difference {
-        let distance = (self.sum.wrapping_sub(other.sum) as i64).unsigned_abs();
-        let is_rounding = |element_bytes: usize| {
-            let elements = self.bytes / element_bytes;
-            distance <= ROUNDING_ULPS * (elements * elements.min(WEIGHTS)) as u64
-        };
-        match self.contents {
-            _ if self.has_bytes_of(other) => Difference::None,
-            _ if self.bytes != other.bytes => Difference::Real,
-            Contents::Singles if is_rounding(4) => Difference::Rounding,
-            Contents::Doubles if is_rounding(8) => Difference::Rounding,
-            Contents::Bytes if distance == 0 => Difference::Padding,
-            _ => Difference::Real,
-        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal::Data;
     use zerocopy::IntoBytes;
 
     use super::*;
 
-    fn difference<T: Data>(contents: Contents, arrays: [&[T]; 2]) -> Difference {
-        let digest = |it: &[T]| {
-            shoal_os::scope(|scope| Digest::of(&scope.borrow(it.as_bytes()), contents, &mut Vec::new()))
-        };
-        digest(arrays[0]).difference(&digest(arrays[1]))
-    }
-
     #[test]
     fn rounding_is_told_from_a_small_error_even_beside_a_fill_value() {
+        let digest = |it: &[f64]| {
+            shoal_os::scope(|scope| {
+                Digest::of_typed(&scope.borrow(it.as_bytes()), Contents::Doubles, &mut Vec::new())
+            })
+        };
         let field = Vec::from_iter((0..40_000).map(|at| if at % 3 == 0 { 1e36 } else { f64::from(at) }));
         let rounded = Vec::from_iter(field.iter().map(|it| it.next_up()));
         let (mut wrong, mut exchanged) = (field.clone(), field.clone());
         wrong[39_998] *= 1.0 + 1e-5;
         exchanged.swap(1, 2);
-        let differences =
-            [&field, &rounded, &wrong, &exchanged].map(|it| difference(Contents::Doubles, [&field, it]));
-        assert_eq!(differences, [Difference::None, Difference::Rounding, Difference::Real, Difference::Real]);
-    }
-
-    #[test]
-    fn only_untyped_bytes_can_be_padding_and_never_the_first_of_eight() {
-        let with = |at: usize| Vec::from_iter((0..12).map(|place| u8::from(place == at)));
-        let differences = [0, 3, 8, 11].map(|at| difference(Contents::Bytes, [&[0; 12], &with(at)]));
-        assert_eq!(
-            differences,
-            [Difference::Real, Difference::Padding, Difference::Real, Difference::Padding]
-        );
-        assert_eq!(difference(Contents::Bytes, [&[786432.0], &[3145728.0]]), Difference::Real);
-        assert_eq!(difference(Contents::Integers, [&[0; 12], &with(3)]), Difference::Real);
+        let verdicts =
+            [&rounded, &wrong, &exchanged].map(|it| digest(&field).differs_by_rounding(&digest(it)));
+        assert_eq!(verdicts, [true, false, false]);
     }
 }

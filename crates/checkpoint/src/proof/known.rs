@@ -26,15 +26,11 @@ pub struct Known {
     frees: Option<Watch>,
 }
 
-/// They serve only to tell whether an array has the same bytes.
 pub fn digests_of(image: &Image) -> BTreeMap<String, Digest> {
     let mut scratch = Vec::new();
     let digest = |(name, _): &(String, _)| {
         let bytes = image.array(name)?;
-        Some((
-            name.clone(),
-            shoal_os::scope(|it| Digest::of(&it.borrow(bytes), Contents::Integers, &mut scratch)),
-        ))
+        Some((name.clone(), shoal_os::scope(|it| Digest::of(&it.borrow(bytes), &mut scratch))))
     };
     image.header.arrays.iter().filter_map(digest).collect()
 }
@@ -101,9 +97,13 @@ impl Known {
         self.contents.keys().cloned().collect()
     }
 
+    pub fn contents_of(&self, name: &str) -> Option<Contents> {
+        self.contents.get(name).copied()
+    }
+
     pub fn digests(&mut self, find: Find) -> BTreeMap<String, Digest> {
         let digest = |(name, &contents): (&String, _)| {
-            Some((name.clone(), Digest::of(&find(name)?, contents, &mut self.scratch)))
+            Some((name.clone(), Digest::of_typed(&find(name)?, contents, &mut self.scratch)))
         };
         self.contents.iter().filter_map(digest).collect()
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 /// A counter lies within so many bytes of an array's start. An array of no more that varies is taken for a timer.
 pub const SMALL_BYTES: usize = 128;
 
-/// A table of timers may have so many bytes. If a larger array differs between fresh passes, the model is erratic.
-pub const TABLE_BYTES: usize = 4096;
+/// A record holds the old values of so many cells of an array that its set-up changes, which is enough for a field's halos.
+pub const ORIGINAL_CELLS: usize = 1 << 18;
 
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;
@@ -16,12 +16,6 @@ pub const MOST_STEPS: u64 = 1 << 17;
 
 /// After so many changes of a counter, a whole step lies between two of them.
 pub const ENOUGH_CHANGES: u64 = 2;
-
-/// A scheme that rotates its time levels writes each at least once in so many steps.
-pub const TIME_LEVELS: u64 = 4;
-
-/// Reals that differ by so many units in the last place, on average, differ only by rounding.
-pub const ROUNDING_ULPS: u64 = 64;
 
 /// A model is refused once so many fresh passes agree with each other, and not with the record.
 pub const AGREEING_PASSES: u32 = 3;
@@ -71,3 +65,6 @@ pub const BYTES_IN_A_NANOSECOND: usize = 4;
 
 /// A record is worth beginning if there is time for so many calls, beside its first looks.
 pub const LEAST_CALLS: u32 = 64;
+
+/// Reals that differ by so many units in the last place, on average, differ only by rounding.
+pub const ROUNDING_ULPS: u64 = 64;

@@ -6,7 +6,7 @@
 //! passes see the same as it, the model has state that it has not protected.
 //!
 //! A fault that comes too early for a record is followed by a *rehearsal*: all start again on purpose after the next commit.
-//! So is a job that resumes from disk, if it differs from the record that the earlier job has left there.
+//! A job that resumes is held to the record that the earlier one has left on disk, and is never rehearsed unasked.
 //! Nothing from before the latest commit is ever repeated.
 
 mod budget;
@@ -16,11 +16,12 @@ mod digest;
 mod known;
 mod limits;
 mod record;
+mod set_up;
 mod shake;
 mod verdict;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal::init::settings::{Proving, Settings};
 use shoal::link::moves::{self, Plan};
@@ -35,14 +36,15 @@ use self::known::Known;
 use self::limits::{POSTPONEMENTS, REHEARSALS};
 pub use self::record::record_for_disk;
 use self::record::{Lessons, Look, Moment, Preface, Record, Records, Rehearsal};
+use self::set_up::{SetUp, Sign};
 use self::shake::Shaker;
-use self::verdict::{Verdict, first_of};
+use self::verdict::Verdict;
 pub use self::watch::{is_watching, note_race};
 use crate::checkpoints::Checkpoints;
 use crate::disk::Disk;
 use crate::error::{Error, ErrorKind, Result};
 use crate::image::{Image, Label};
-use crate::{announce, first_rank};
+use crate::{announce, first_of, first_rank};
 
 /// One rank's part in the proof, during one pass.
 pub(crate) struct Proof<'job> {
@@ -70,14 +72,12 @@ pub(crate) struct Proof<'job> {
     number: u64,
     pub arrays: Known,
     counters: Vec<Counter>,
-    /// Only the first commit of a pass can have the state of the checkpoint.
-    may_recommit: bool,
+    /// The checkpoint that is being checked, until the pass's first commit. Only that can have the same state.
+    restored: Option<Image>,
     /// The arrays, as they were committed, that a short rehearsal waits to see changed.
     awaited: BTreeMap<String, Digest>,
     /// How often the rehearsal may yet be put off for them.
     postponements: u32,
-    /// The changes of a counter that it waits for too.
-    awaited_depth: u64,
     /// Whether the record has just come to cover a whole step, and so is worth its place on disk.
     is_record_new: bool,
 }
@@ -111,9 +111,7 @@ impl<'job> Checkpoints<'job> {
         let outcome = self.prove(meet);
         match (&outcome, &mut self.saver) {
             (Ok(()), Some(saver)) => saver.doubt(self.proof.as_ref().and_then(Proof::unproved_recovery))?,
-            (Err(Error::Final(ErrorKind::Checkpoint, _)), Some(saver)) => {
-                saver.withdraw_doubted(&self.comm)?
-            }
+            (Err(Error::Final(ErrorKind::Checkpoint, _)), _) => self.withdraw_doubted()?,
             _ => {}
         }
         outcome
@@ -134,7 +132,7 @@ impl<'job> Checkpoints<'job> {
     /// For a binding that has named an array, and takes it to stay at `address`. Without one, it asks where the array is.
     pub fn note_place(&mut self, name: &str, address: Option<usize>) {
         if let Some(proof) = &mut self.proof
-            && matches!(&proof.stage, Stage::Checking(check) if !check.is_inherited)
+            && matches!(proof.stage, Stage::Checking(_))
         {
             proof.arrays.watch_place(name, address);
         }
@@ -159,13 +157,15 @@ impl<'job> Proof<'job> {
             .trial
             .as_ref()
             .filter(|it| record.as_ref().is_some_and(|r| r.preface.origin == it.origin));
-        let is_off = proving == Proving::Off || lessons.is_erratic && lessons.has_warned;
-        let flags = [is_off, proving == Proving::Rehearse].map(u32::from);
+        let suspects = trial.map(|it| it.suspects.clone()).unwrap_or_default();
+        let flags = [proving == Proving::Off, proving == Proving::Rehearse].map(u32::from);
         let mut most = [flags[0], flags[1], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
         comm.allreduce(InPlace, &mut most, Operation::Max)?;
         let [is_off, is_asked, rehearsals, earlier_passes] = most;
         let is_on = is_off == 0;
         lessons.rehearsals = rehearsals;
+        let is_resuming = link::pass() == 0 || lessons.is_resuming && link::was_on_purpose();
+        lessons.is_resuming = image.is_some() && first_rank(comm, !is_resuming)?.is_none();
 
         let mut proof = Self {
             comm: comm.clone(),
@@ -185,10 +185,9 @@ impl<'job> Proof<'job> {
             number: image.map_or(0, Image::number),
             arrays: Known::default(),
             counters: Vec::new(),
-            may_recommit: true,
+            restored: None,
             awaited: BTreeMap::new(),
             postponements: 0,
-            awaited_depth: 0,
             is_record_new: false,
         };
         if let Some(cause) = link::cause().filter(|_| link::was_on_purpose()) {
@@ -196,23 +195,29 @@ impl<'job> Proof<'job> {
         }
         let Some(image) = image.filter(|_| is_on) else { return Ok(proof) };
         if link::pass() > 0 {
-            proof.begin_check(record.unwrap_or_default(), image, false)?;
+            proof.begin_check(record.unwrap_or_default(), image, suspects)?;
             return Ok(proof);
         }
         // Without a record the earlier job may have ended at its commit, and then its user expects no step to be repeated.
-        let record =
+        let mut record =
             disk.and_then(|disk| Record::from_disk(&disk.read_steps(image.header.label, comm.rank())?));
-        if first_rank(comm, record.is_some())?.is_some() {
-            proof.begin_check(record.unwrap_or_default(), image, true)?;
+        if let Some(record) = &mut record {
+            record.preface.label = image.header.label;
+            proof.records.copy(record);
+        }
+        proof.lessons.is_resuming = first_rank(comm, record.is_some())?.is_some();
+        if proof.lessons.is_resuming {
+            proof.begin_check(record.unwrap_or_default(), image, suspects)?;
         }
         Ok(proof)
     }
 
-    fn begin_check(&mut self, record: Record, image: &Image, is_inherited: bool) -> Result {
+    /// An earlier fresh pass has differed from the `record` in the `suspects`.
+    fn begin_check(&mut self, record: Record, image: &Image, suspects: BTreeSet<String>) -> Result {
+        self.lessons.store().map_err(shelf_error)?;
         self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
-        self.counters = record.preface.counters.clone();
-        let mut check = Check::new(record, known::digests_of(image));
-        check.is_inherited = is_inherited;
+        (self.counters, self.restored) = (record.preface.counters.clone(), Some(image.clone()));
+        let check = Check::new(record, known::digests_of(image), SetUp::new(image, suspects));
         self.stage = Stage::Checking(Box::new(check));
         watch::set(true);
         self.get_ready_if_done()
@@ -224,12 +229,12 @@ impl<'job> Proof<'job> {
             return self.stop();
         }
         let look = Look { moment, arrays: self.arrays.digests(find) };
-        self.awaited.retain(|name, then| look.arrays.get(name).is_some_and(|now| now.has_bytes_of(then)));
+        self.awaited.retain(|name, then| look.arrays.get(name) == Some(then));
         if let Stage::Recording { has_step, has_enough } = &mut self.stage
             && look.moment.is_enough()
         {
             self.is_record_new = !std::mem::replace(has_step, true);
-            *has_enough |= self.awaited.is_empty() && look.moment.depth() >= self.awaited_depth;
+            *has_enough |= self.awaited.is_empty();
         }
         self.records.add(&look);
     }
@@ -259,15 +264,30 @@ impl<'job> Proof<'job> {
             Stage::Checking(mut check) => {
                 counters::read(&mut self.counters, find);
                 let digests = self.arrays.digests(find);
+                let restored = self.restored.take();
                 let own =
-                    if self.may_recommit { check.stepping(&self.counters, &digests) } else { Stepping::Yes };
+                    if restored.is_some() { check.stepping(&self.counters, &digests) } else { Stepping::Yes };
                 let stepping = self.comm.allreduce_one(own as u8, Operation::Max)?;
-                if [Stepping::No as u8, Stepping::LikelyNot as u8].contains(&stepping) {
-                    (self.stage, self.may_recommit) = (Stage::Recommitting(check), false);
+                let has_stepped = ![Stepping::No as u8, Stepping::LikelyNot as u8].contains(&stepping);
+                if let Some(image) = restored.filter(|_| !has_stepped) {
+                    link::note_repeated_commit(self.number + 1);
+                    let changed = check.changed(&digests);
+                    set_up::note_originals(
+                        &mut check.record.preface.originals,
+                        &image,
+                        changed,
+                        &self.arrays,
+                        find,
+                    );
+                    if let Some(set_up) = &mut check.set_up {
+                        set_up.note(Sign::Recommit, &self.arrays, find);
+                    }
+                    self.stage = Stage::Recommitting(check);
                     return Ok(());
                 }
+                link::note_repeated_commit(0);
                 if let Some(pairing) = check.reach_commit(&self.counters) {
-                    check.compare(pairing, digests.clone());
+                    check.compare(pairing, digests.clone(), find);
                 }
                 self.judge(*check, Some(digests))
             }
@@ -283,14 +303,8 @@ impl<'job> Proof<'job> {
     pub fn leave_commit(&mut self, label: Label, regions: &BTreeMap<String, Region>) -> Result {
         (self.number, self.calls, self.is_record_new) = (label.number, 0, false);
         if let Stage::Recommitting(mut check) = std::mem::replace(&mut self.stage, Stage::Idle) {
-            // A recovery would refuse the model for a difference from the record.
-            if !check.is_inherited {
-                check.record.preface.label = label;
-                self.records.begin(&check.record.preface);
-                for look in &check.record.looks {
-                    self.records.add(look);
-                }
-            }
+            check.record.preface.label = label;
+            self.records.copy(&check.record);
             self.stage = Stage::Checking(check);
             return Ok(());
         }
@@ -298,12 +312,11 @@ impl<'job> Proof<'job> {
         let is_asked = self.is_rehearsal_asked && self.lessons.rehearsals < REHEARSALS;
         if !matches!(self.due, Some(Rehearsal::Short(_))) {
             self.awaited.clear();
-            self.awaited_depth = 0;
         }
         self.rehearsal = self.due.take().or(is_asked.then_some(Rehearsal::Asked));
         self.rehearsal = self.rehearsal.or(self.moving.is_some().then_some(Rehearsal::Move));
         let has_time = self.is_on && self.budget.grant(label.number, regions.values().map(Region::len).sum());
-        if self.rehearsal.is_none() && (!has_time || self.lessons.is_erratic) {
+        if self.rehearsal.is_none() && !has_time {
             self.stop();
             return Ok(());
         }
@@ -313,7 +326,7 @@ impl<'job> Proof<'job> {
         let (counters, moved) = (self.counters.clone(), self.arrays.moved.clone());
         // The pass after a move is checked like that after a fault.
         let rehearsal = self.rehearsal.filter(|it| *it != Rehearsal::Move);
-        let preface = Preface { label, origin: label, rehearsal, counters, moved };
+        let preface = Preface { label, origin: label, rehearsal, counters, moved, ..Preface::default() };
         self.records.begin(&preface);
         Ok(())
     }
@@ -342,6 +355,11 @@ impl<'job> Proof<'job> {
         self.get_ready();
         self.readiness.take().expect("this rank is ready").wait()?;
         Ok(())
+    }
+
+    /// Whether a rehearsal that the user has asked for is under way, or is being checked.
+    pub fn is_rehearsing(&self) -> bool {
+        self.rehearsal == Some(Rehearsal::Asked)
     }
 
     /// The checkpoint of a recovery whose check has been put off.
@@ -415,7 +433,7 @@ impl<'job> Proof<'job> {
 
     /// A node may compute other bits than the one whose ranks it has taken. Only if they differ on that too is the model at fault.
     fn go_back(&mut self) -> Result {
-        (self.lessons.trial, self.lessons.gone_back_from) = (None, self.number);
+        self.lessons.trial = None;
         self.lessons.store().map_err(shelf_error)?;
         moves::plan(Plan::Back);
         self.comm.barrier()?;
@@ -431,24 +449,19 @@ impl<'job> Proof<'job> {
             self.get_ready();
         }
         self.readiness.take().expect("this rank is ready").wait()?;
-        if check.is_inherited {
-            if let Some((warning, depth)) =
-                verdict::of_inherited(&self.comm, &check, watch::is_race(&self.lessons))?
-            {
-                self.say(&warning);
-                (self.due, self.awaited_depth) = (Some(Rehearsal::Short(self.number)), depth);
-            }
-            return Ok(());
-        }
         let freed = self.arrays.take_freed();
         // At its end a model may free what it likes.
         if let Some(arrays) = &arrays {
-            check.teach_at_commit(&mut self.lessons, arrays.clone());
+            check.teach_at_commit(&mut self.lessons, &self.counters, arrays.clone());
             verdict::refuse_abandoned(&self.comm, freed, &check, arrays, &self.lessons)?;
         }
         let (names, is_race) = (self.arrays.names(), watch::is_race(&self.lessons));
         let (mut verdict, warning) = verdict::reach(&self.comm, &check, &mut self.lessons, &names, is_race)?;
-        if matches!(verdict, Verdict::Proved | Verdict::Open { .. }) && !self.lessons.is_erratic {
+        let is_cleared = matches!(verdict, Verdict::Proved | Verdict::Open { .. });
+        if is_cleared && std::mem::take(&mut self.lessons.is_resuming) {
+            // No fault has come, so nothing is repeated for want of a longer record.
+            verdict = Verdict::Proved;
+        } else if is_cleared {
             self.lessons.exercised.extend(check.exercised());
             let arrays = arrays.unwrap_or_default();
             let untried = verdict::untried(&self.comm, &self.lessons, check.changed(&arrays))?;
@@ -478,7 +491,7 @@ impl<'job> Proof<'job> {
                 self.comm.barrier()?;
                 self.repeat()
             }
-            (Verdict::Proved, Some(Rehearsal::Asked)) if !self.lessons.is_erratic => {
+            (Verdict::Proved, Some(Rehearsal::Asked)) => {
                 self.say(&format!("the rehearsal from checkpoint {} has found nothing forgotten", self.number))
             }
             (Verdict::Proved, _) => {}

@@ -10,31 +10,33 @@ use std::os::unix::fs::FileExt;
 use serde::{Deserialize, Serialize};
 use shoal::link::shelf;
 use shoal_os::descriptor::Checked;
+use shoal_program::exit::CallPath;
 
 use super::counters::Counter;
 use super::digest::Digest;
 use super::limits::ENOUGH_CHANGES;
+use super::set_up::Originals;
 use crate::image::Label;
 
 /// When a rank has looked at its arrays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Moment {
-    /// At the first call after these counters had changed, which had this name.
-    Call(Vec<Counter>, String),
+    /// At the first call after these counters had changed, which had this name and came from there.
+    Call(Vec<Counter>, String, CallPath),
     /// At the next commit, by which these had changed.
     Commit(Vec<Counter>),
 }
 
 impl Moment {
     pub fn counters(&self) -> &[Counter] {
-        let (Self::Call(counters, _) | Self::Commit(counters)) = self;
+        let (Self::Call(counters, ..) | Self::Commit(counters)) = self;
         counters
     }
 
     /// Greater for one that shows more.
     pub fn depth(&self) -> u64 {
         match self {
-            Self::Call(counters, _) => counters.iter().map(|it| it.changes).max().unwrap_or(0),
+            Self::Call(counters, ..) => counters.iter().map(|it| it.changes).max().unwrap_or(0),
             Self::Commit(_) => u64::MAX,
         }
     }
@@ -75,6 +77,8 @@ pub struct Preface {
     pub counters: Vec<Counter>,
     /// The arrays that the program has moved between commits. Until it names one again, it may be elsewhere.
     pub moved: BTreeSet<String>,
+    /// What the origin had, where a later commit of that state has not.
+    pub originals: Originals,
 }
 
 /// What a pass has seen after a commit of its own.
@@ -91,8 +95,10 @@ pub struct Trial {
     pub passes: u32,
     /// That of the first.
     pub look: Look,
-    /// The arrays of the first that has run on to the next commit.
-    pub at_commit: Option<BTreeMap<String, Digest>>,
+    /// The arrays in which that has differed from the record.
+    pub suspects: BTreeSet<String>,
+    /// The counters and arrays of the first that has run on to the next commit.
+    pub at_commit: Option<(Vec<Counter>, BTreeMap<String, Digest>)>,
 }
 
 /// What the checks so far have shown.
@@ -102,24 +108,22 @@ pub struct Lessons {
     pub varying: BTreeSet<String>,
     /// One of them is more than a timer, so the others may agree by chance.
     pub is_unsteady: bool,
-    /// One of them is large, so no other proves anything either.
-    pub is_erratic: bool,
     /// The arrays that have changed in steps which were compared.
     pub exercised: BTreeSet<String>,
     /// Whether some check has succeeded for which no rank had lost its record.
     pub has_tried_all_ranks: bool,
     pub has_warned: bool,
+    /// The job is being held to an earlier one's record, and has had no fault.
+    pub is_resuming: bool,
     pub rehearsals: u32,
     pub trial: Option<Trial>,
-    /// The checkpoint at which a move was last undone for its other values, or 0.
-    pub gone_back_from: u64,
 }
 
 const LESSONS: &str = "proof-lessons";
 const RECORDS: [&str; 2] = ["proof-even", "proof-odd"];
 
 /// The first byte of a record on disk. Any change to what a record holds needs a new one, so that other releases ignore it.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 fn contents(file: &File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.metadata()?.len() as usize];
@@ -191,6 +195,12 @@ impl Records {
         let place = preface.label.number as usize % 2;
         self.end = self.files[place].get().and_then(|file| file.set_len(0)).ok().map(|()| (place, 0));
         self.append(preface);
+    }
+
+    /// Takes over all of `record`.
+    pub fn copy(&mut self, record: &Record) {
+        self.begin(&record.preface);
+        record.looks.iter().for_each(|look| self.add(look));
     }
 
     pub fn add(&mut self, look: &Look) {

@@ -10,7 +10,7 @@ use super::limits::{AGREEING_PASSES, AGREEING_PASSES_IN_A_RACE, CHANGES_IN_A_RAC
 use super::record::{Lessons, Rehearsal};
 use crate::error::{Result, fail};
 use crate::image::checksum;
-use crate::{first_rank, share};
+use crate::{first_of, first_rank};
 
 /// All ranks get the same.
 pub enum Verdict {
@@ -32,22 +32,12 @@ fn missing_passes(lessons: &Lessons, is_race: bool) -> u32 {
 /// Whether this rank wants another fresh pass, without running on to the commit first.
 pub fn is_repeat_due(check: &Check, lessons: &Lessons, is_race: bool) -> bool {
     let runs_on = u32::from(is_race && check.depth() < CHANGES_IN_A_RACE);
-    !lessons.is_erratic
-        && !check.is_inherited
-        && missing_passes(lessons, is_race) > runs_on
+    missing_passes(lessons, is_race) > runs_on
         && !check.finding(&lessons.varying, is_race).suspects.is_empty()
 }
 
 fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
     Vec::from_iter(names.into_iter().map(|name| format!("`{name}`"))).join(", ")
-}
-
-/// Gives all ranks the `value` of the lowest that has one.
-pub fn first_of<T>(comm: &Communicator, value: Option<T>) -> Result<Option<T>>
-where
-    T: serde::Serialize + serde::de::DeserializeOwned,
-{
-    first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
 }
 
 fn key(name: &str) -> u64 {
@@ -88,7 +78,7 @@ pub fn untried(
     Ok(changed)
 }
 
-/// Fails if an array that has been `freed` looks like another's memory: it stands still, or differs as a timer or a count would.
+/// Fails if an array that has been `freed` looks like another's memory: it stands still, or varies as a timer would.
 /// Otherwise the model may have got the same block back, and the comparison decides. All ranks call it.
 pub fn refuse_abandoned(
     comm: &Communicator,
@@ -97,10 +87,8 @@ pub fn refuse_abandoned(
     arrays: &BTreeMap<String, Digest>,
     lessons: &Lessons,
 ) -> Result {
-    let (changed, excused) = (check.changed(arrays), check.finding(&lessons.varying, false).excused);
-    let is_odd =
-        |name: &String| !changed.contains(name) || lessons.varying.contains(name) || excused.contains(name);
-    let abandoned = freed.into_iter().find(is_odd);
+    let changed = check.changed(arrays);
+    let abandoned = freed.into_iter().find(|name| !changed.contains(name) || lessons.varying.contains(name));
     match first_of(comm, abandoned.map(|name| (comm.rank(), name)))? {
         None => Ok(()),
         Some((rank, name)) => fail!(
@@ -151,24 +139,6 @@ pub fn has_tried_all_ranks(
     Ok(lessons.has_tried_all_ranks)
 }
 
-/// Ends a check against an earlier job's record. If that differs, it returns a warning, and the depth that a rehearsal needs to
-/// tell whether the model is at fault. All ranks call it.
-pub fn of_inherited(comm: &Communicator, check: &Check, is_race: bool) -> Result<Option<(String, u64)>> {
-    let suspects = check.finding(&BTreeSet::new(), is_race).suspects;
-    let own = (!suspects.is_empty()).then(|| {
-        format!(
-            "warning: rank {} has other values in {} {} than the job had that saved this checkpoint. Timers and changed \
-             inputs do that, but so does state that is not protected, so a rehearsal follows the next commit",
-            comm.rank(),
-            listed(&suspects),
-            check.whereabouts()
-        )
-    });
-    let depth = if own.is_some() { check.depth_of_differences() } else { 0 };
-    let depth = comm.allreduce_one(depth, Operation::Max)?;
-    Ok(first_of(comm, own)?.map(|warning| (warning, depth)))
-}
-
 /// All ranks call it. Beside the verdict it returns a warning, if one is due.
 pub fn reach(
     comm: &Communicator,
@@ -182,20 +152,15 @@ pub fn reach(
         lessons.varying.extend(names.iter().filter(|name| key(name) == varying).cloned());
         Ok(())
     })?;
-    let mut any = [is_race, lessons.is_erratic, lessons.has_warned].map(u8::from);
+    let mut any = [is_race, lessons.has_warned].map(u8::from);
     comm.allreduce(InPlace, &mut any, Operation::Max)?;
     let is_race;
-    [is_race, lessons.is_erratic, lessons.has_warned] = any.map(|it| it == 1);
+    [is_race, lessons.has_warned] = any.map(|it| it == 1);
 
-    let mut finding = check.finding(&lessons.varying, is_race);
-    if lessons.is_erratic {
-        finding.excused.append(&mut finding.suspects);
-    }
+    let finding = check.finding(&lessons.varying, is_race);
     let has_suspects = !finding.suspects.is_empty();
     let is_sure = has_suspects && missing_passes(lessons, is_race) == 0;
-    if let Some(text) =
-        first_of(comm, is_sure.then(|| refusal(comm, check, lessons, &finding.suspects, names)))?
-    {
+    if let Some(text) = first_of(comm, is_sure.then(|| refusal(comm, check, &finding.suspects, names)))? {
         return Ok((Verdict::Refused(text), None));
     }
     let mut any =
@@ -205,33 +170,24 @@ pub fn reach(
     let verdict = match any {
         [1, ..] => return Ok((Verdict::Repeat, None)),
         [_, 1, 0, _] => Verdict::Proved,
-        _ if lessons.is_erratic => Verdict::Proved,
         [.., is_doubtful, has_moved] => Verdict::Open { needs_commit: is_doubtful + has_moved > 0 },
     };
     let is_due = !finding.excused.is_empty() && !lessons.has_warned;
-    let warning = first_of(comm, is_due.then(|| warning(comm, &finding.excused, lessons.is_erratic)))?;
+    let warning = first_of(comm, is_due.then(|| warning(comm, &finding.excused)))?;
     lessons.has_warned |= warning.is_some();
     Ok((verdict, warning))
 }
 
-fn warning(comm: &Communicator, excused: &[String], is_erratic: bool) -> String {
-    let scope =
-        if is_erratic { "no recovery can be checked" } else { "recoveries are checked by the other arrays" };
+fn warning(comm: &Communicator, excused: &[String]) -> String {
     format!(
         "warning: the model is not deterministic: from the same checkpoint, rank {} computes other bits in {}. Timers, \
-         padding, sums over threads and wildcards do that; {scope}",
+         padding, sums over threads and wildcards do that; recoveries are checked only by the arrays that do not vary",
         comm.rank(),
         listed(excused)
     )
 }
 
-fn refusal(
-    comm: &Communicator,
-    check: &Check,
-    lessons: &Lessons,
-    suspects: &[String],
-    names: &BTreeSet<String>,
-) -> String {
+fn refusal(comm: &Communicator, check: &Check, suspects: &[String], names: &BTreeSet<String>) -> String {
     let preface = &check.record.preface;
     let damage = match preface.rehearsal {
         Some(Rehearsal::Short(recovery) | Rehearsal::Whole(recovery)) => {
@@ -239,16 +195,16 @@ fn refusal(
                 " All that it has computed since it went on from checkpoint {recovery} may be wrong, so no later checkpoint counts."
             )
         }
-        _ if lessons.gone_back_from == preface.origin.number => {
-            " It was started again only to move ranks, which SHOAL_REPLACE_SLOW_NODES=off keeps Shoal from doing by itself.".into()
+        _ if Some(preface.origin.run) != link::job_id() => {
+            " The first time was in the job that saved the checkpoint, so other inputs or another build do this too.".into()
         }
         _ => String::new(),
     };
     format!(
         "the model has state that its checkpoints lack. When it starts again from checkpoint {}, rank {} has other values in {} \
          {} than it had the first time. That rank protects {}. Protect all that a step takes over from the one before, \
-         name a swapped or moved array again before each commit, set the position of each file, \
-         and copy no unset memory into a protected array.{damage} \
+         name a swapped or moved array again before each commit, set the position of each file, change no protected array \
+         between a commit and the next step, and copy no unset memory or padding into one.{damage} \
          If the difference is meant, set SHOAL_PROOF=off",
         preface.origin.number,
         comm.rank(),

@@ -6,10 +6,12 @@ use std::thread::sleep;
 use std::time::Instant;
 
 use shoal::link;
+use shoal_program::exit::call_path;
 
 use super::counters::{self, Find};
 use super::limits::{READY_POLL, READY_WAIT};
 use super::record::{Lessons, Moment, Rehearsal};
+use super::set_up::Sign;
 use super::verdict::is_repeat_due;
 use super::{Proof, Stage};
 use crate::error::Result;
@@ -61,7 +63,7 @@ impl Proof<'_> {
         // A counter that has changed by the first call is counted up before the step's work, so there is nothing to see yet.
         changed.retain(|it| it.changes.is_power_of_two() && self.calls > 1);
         if !changed.is_empty() && is_quiet() {
-            self.record(Moment::Call(changed, call.into()), find);
+            self.record(Moment::Call(changed, call.into(), call_path()), find);
         }
         if let (Stage::Recording { has_enough: true, .. }, Some(Rehearsal::Short(_) | Rehearsal::Move)) =
             (&self.stage, self.rehearsal)
@@ -80,10 +82,16 @@ impl Proof<'_> {
         let was_ready = self.readiness.is_some();
         if !was_ready {
             let changed = counters::read(&mut self.counters, find);
-            if let Stage::Checking(check) = &mut self.stage
-                && let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet())
-            {
-                check.compare(pairing, self.arrays.digests(find));
+            if let Stage::Checking(check) = &mut self.stage {
+                if let Some(set_up) = &mut check.set_up {
+                    let has_counted = self.counters.iter().any(|it| it.changes > 0);
+                    set_up.note(if has_counted { Sign::Count } else { Sign::Call }, &self.arrays, find);
+                }
+                if let Some(pairing) = check.reach_call(call, &changed, &self.counters).filter(|_| is_quiet())
+                {
+                    let arrays = self.arrays.digests(find);
+                    check.compare(check.heed_path(pairing, call_path(), &arrays), arrays, find);
+                }
             }
             self.get_ready_if_done()?;
         }

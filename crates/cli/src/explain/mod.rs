@@ -74,9 +74,9 @@ pub fn explain(options: &Options) -> Result<()> {
         shoal_plan::candidates(&layout, &call, &machine),
         shoal_plan::choose(&layout, &call, &machine, None),
     );
-    candidates.sort_by_key(|candidate| candidate.name != chosen.name);
+    candidates.sort_by_key(|candidate| (candidate.name != chosen.name, candidate.cost.time_ns));
     let rows: Vec<_> = candidates.iter().map(row).collect();
-    let (reason, machine) = (reason(&rows, candidates[0].merit), print::machine(&machine));
+    let (reason, machine) = (reason(&rows, merit(&candidates)), print::machine(&machine));
     let mut text = if options.json {
         let mut report = json!(rows[0]);
         report["reason"] = json!(reason);
@@ -128,6 +128,15 @@ fn machine(options: &Options) -> Result<Machine> {
 fn row(Candidate { name, cost, .. }: &Candidate) -> Row {
     let predicted_us = print::microseconds(cost.time_ns);
     Row { algorithm: name.clone(), network_hops: cost.hops, bytes_per_link: cost.link_bytes, predicted_us }
+}
+
+/// The rule by which the first of `candidates` wins, if that is not its predicted time.
+fn merit(candidates: &[Candidate]) -> Option<&'static str> {
+    let Candidate { cost, merit, .. } = candidates[0];
+    let is_passed_over =
+        |other: &Candidate| other.cost.has_too_many_peers() && other.cost.time_ns < cost.time_ns;
+    let has_fewer_peers = !cost.has_too_many_peers() && candidates.iter().any(is_passed_over);
+    merit.or(has_fewer_peers.then_some("a quicker plan would connect every pair of nodes"))
 }
 
 /// Compares the winner with the runner-up. The rows are in order of predicted time.

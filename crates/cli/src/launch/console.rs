@@ -5,8 +5,7 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, PipeWriter};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::process::Stdio;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -176,9 +175,9 @@ pub fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Standard input for rank 0. A terminal must be relayed, since only its foreground group may read it.
-pub fn input() -> io::Result<Stdio> {
+pub fn input() -> io::Result<OwnedFd> {
     if !io::stdin().is_terminal() {
-        return Ok(Stdio::inherit());
+        return io::stdin().as_fd().try_clone_to_owned();
     }
     let (reader, writer) = io::pipe()?;
     // A read from the background then fails. With SIGTTIN unblocked it would stop the supervisor.

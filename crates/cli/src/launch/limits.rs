@@ -90,6 +90,9 @@ pub const LAST_WORDS: Duration = Duration::from_millis(500);
 /// How long they get once Shoal's start-up is over, and they have files to write out. Each exits as soon as it has.
 pub const SAVING_GRACE: Duration = Duration::from_secs(5);
 
+/// Keepers that have had the [last call](shoal_program::relay::LAST_CALL) are killed only once none has said for so long that it is saving.
+pub const SAVERS_SILENCE: Duration = Duration::from_secs(5);
+
 /// How long what the ranks have left running, such as a filter of their output, gets to finish. The time for which the
 /// job is suspended, or its output is not read, does not count.
 pub const LINGER: Duration = Duration::from_secs(15);

@@ -13,9 +13,13 @@ use object::read::elf::{Dyn, FileHeader};
 use object::{NativeEndian, ReadCache};
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
+use shoal_program::beginning::PRELOADED_VARIABLE;
 
 /// Those for C and Fortran, since Open MPI 3.
 const OPEN_MPI_LIBRARIES: [&str; 2] = ["libmpi.so.40", "libmpi_mpifh.so"];
+
+/// Shoal's, in its installed tree.
+const LIBRARY: &str = "lib/shoal/libmpi_abi.so.1";
 
 /// How much of a script Linux reads to find its interpreter.
 const SCRIPT_HEAD_BYTES: u64 = 256;
@@ -89,7 +93,45 @@ impl Program {
             command.current_dir(directory).envs(fs::canonicalize(directory).map(|path| ("PWD", path)));
         }
         command.args(&self.words[1..]).envs(self.environment.iter().cloned());
+        self.preload_keeper(&mut command);
         command
+    }
+
+    /// With restarts, has the keeper of a Python script take over before the interpreter starts, so that nothing runs twice.
+    ///
+    /// Only mpi4py knows which ABI it wants, so the model itself gets no library. A script that has a resilient loop needs one,
+    /// and its keeper takes over at the import.
+    fn preload_keeper(&self, command: &mut Command) {
+        let variable = |name: &str| match command.get_envs().find(|it| it.0 == name) {
+            Some((_, value)) => value.map(OsString::from),
+            None => env::var_os(name),
+        };
+        let has_restarts = variable("SHOAL_RESTARTS").is_some_and(|it| !it.is_empty() && it != "0");
+        let library = env::current_exe().ok().and_then(|it| Some(it.ancestors().nth(2)?.join(LIBRARY)));
+        let library = library.filter(|it| it.is_file() && !it.to_string_lossy().contains([' ', ':']));
+        let is_rank = |text: String| text.contains("mpi4py") && !text.contains("shoal_checkpoint");
+        if let Some(library) = library.filter(|_| has_restarts && self.python_script().is_some_and(is_rank)) {
+            let (mut list, mut added) = (variable("LD_PRELOAD").unwrap_or_default(), OsString::from(":"));
+            added.push(library);
+            list.push(&added);
+            command.env("LD_PRELOAD", list).env(PRELOADED_VARIABLE, added);
+        }
+    }
+
+    /// The text of the script, if the command is Python's or a Python script.
+    fn python_script(&self) -> Option<String> {
+        let file = self.file()?;
+        let mut start = Vec::new();
+        File::open(&file).ok()?.take(SCRIPT_HEAD_BYTES).read_to_end(&mut start).ok()?;
+        let script = match String::from_utf8_lossy(&start).lines().next()?.strip_prefix("#!") {
+            Some(interpreter) => interpreter.contains("python").then_some(file)?,
+            None if file.file_name()?.as_encoded_bytes().starts_with(b"python") => {
+                let name = self.words.iter().find(|it| it.as_encoded_bytes().ends_with(b".py"))?;
+                self.directory.clone().unwrap_or_default().join(name)
+            }
+            None => return None,
+        };
+        fs::read_to_string(script).ok()
     }
 }
 

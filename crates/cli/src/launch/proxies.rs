@@ -53,7 +53,7 @@ impl Proxies {
         for nodes in shares {
             let (stream, theirs) = UnixStream::pair()?;
             // Rank 0 is on node 0.
-            let input = if nodes[0] == 0 { console::input()? } else { Stdio::null() };
+            let input = if nodes[0] == 0 { console::input()?.into() } else { Stdio::null() };
             let mut command = proxy_command(job, listening, emulated_network)?;
             command.stdin(input).stdout(OwnedFd::from(theirs));
             let guard = with_signals_blocked(move || command.spawn())?;

@@ -25,11 +25,6 @@ pub fn asks_to_end(signal: i32) -> bool {
     REQUESTS_TO_END.contains(&signal)
 }
 
-/// For a process that blocks all signals.
-pub fn is_request_to_end_pending() -> bool {
-    REQUESTS_TO_END.into_iter().any(shoal_os::launch::is_pending)
-}
-
 const OTHERS: [i32; 4] = [SIGALRM, SIGURG, SIGUSR1, SIGUSR2];
 
 /// Those that ranks get as they are. SIGTSTP is caught too, and becomes SIGSTOP.

@@ -582,7 +582,7 @@ impl<'job> Supervisor<'job> {
                 ledger.note_finish(rank);
                 self.excuse(excused);
             }
-            Statement::Failed(processes) => ledger.note_losses(&processes),
+            Statement::Failed(processes) => self.note_losses(&processes),
             Statement::LeftOut(processes) => self.note_left_out(processes),
             Statement::Recovered(processes) => ledger.note_recovery(&processes),
             Statement::FailedFinalize => ledger.note_failed_finalize(rank),
@@ -749,6 +749,14 @@ impl<'job> Supervisor<'job> {
         }
     }
 
+    /// An order to end may have come just ahead of the news.
+    fn note_losses(&mut self, processes: &[Range<Process>]) {
+        self.rank_table.ledger.note_losses(processes);
+        if self.last_order_to_end.is_some_and(|time| time.elapsed() < SILENCE) {
+            self.end_wait_for_spares();
+        }
+    }
+
     fn note_left_out(&mut self, processes: Vec<Range<Process>>) {
         let before = self.left_out.len();
         self.left_out
@@ -756,10 +764,7 @@ impl<'job> Supervisor<'job> {
         if self.left_out.len() == before {
             return;
         }
-        self.rank_table.ledger.note_losses(&processes);
-        if self.last_order_to_end.is_some_and(|time| time.elapsed() < SILENCE) {
-            self.end_wait_for_spares();
-        }
+        self.note_losses(&processes);
         self.tree.flood(&Note::LeftOut(processes));
         if let Some(board) = &self.noticeboard {
             let _ = board.post_left_out(&self.left_out);

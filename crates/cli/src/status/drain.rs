@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use shoal::diagnose::status::{Answer, Asker, Drain, Query, Question};
 use shoal_plan::{Node, Rank};
 
-use super::find::Job;
+use super::find::{Job, is_running};
 use super::limits::{CENSUS_PERIOD, DRAIN_POLL, UNHEARD_CENSUSES};
 use crate::print;
 
@@ -45,7 +45,7 @@ pub fn drain(Options { node, pid }: &Options) -> Result<u8> {
         End::Kept => (
             1,
             format!(
-                "the job still has ranks on {node}: it has run out of spares, has left its loop, or has given the move up"
+                "the job still has ranks on {node}: it has run out of spares, has left its loop, or has refused the move or given it up, as its output then says"
             ),
         ),
         End::Unheard => (
@@ -83,6 +83,7 @@ enum End {
 
 /// A drain that has been asked for.
 struct Drainer<'job> {
+    job: &'job Job,
     asker: Asker<'job>,
     /// The nodes of the keepers' job that have the name, which are several after a respawn.
     nodes: Vec<Node>,
@@ -116,6 +117,7 @@ impl<'job> Drainer<'job> {
         let (ranks, spares) =
             (working.len(), working.iter().map(|(_, it)| it.spares_elsewhere).min().unwrap_or(0));
         let mut drainer = Self {
+            job,
             asker,
             nodes,
             others,
@@ -127,17 +129,17 @@ impl<'job> Drainer<'job> {
             ranks <= spares || drainer.take_census() == Some(End::Lost),
             "{name} has {ranks} ranks, and the other nodes have {spares} idle spares"
         );
-        ensure!(ranks + idle.len() > 0 || !drainer.has_ranks(), "{name} does not answer");
+        ensure!(ranks + idle.len() > 0 || drainer.has_ranks() == Some(false), "{name} does not answer");
         // A spare there that gets a rank later then hands it on.
         ask(&mut drainer.asker, &Vec::from_iter(working.iter().chain(&idle).map(|it| it.0)), Some(time));
         Ok(drainer)
     }
 
-    /// By what the other nodes have heard.
-    fn has_ranks(&mut self) -> bool {
+    /// By what the other nodes have heard. `None` if none of them answers, as in a job that is suspended.
+    fn has_ranks(&mut self) -> Option<bool> {
         let inquiries = Vec::from_iter(self.others.iter().map(|&node| (node, Question::WorkingNodes)));
-        let working = self.asker.ask_any(&inquiries);
-        matches!(working, Some(Answer::Nodes(bits)) if self.nodes.iter().any(|&node| super::has_bit(&bits, node)))
+        let Answer::Nodes(bits) = self.asker.ask_any(&inquiries)? else { return None };
+        Some(self.nodes.iter().any(|&node| super::has_bit(&bits, node)))
     }
 
     /// Asks every other node, since the keepers of one that is cut off cannot know that the job has gone on without them.
@@ -160,7 +162,9 @@ impl<'job> Drainer<'job> {
             let answers = ask(&mut self.asker, &self.keepers, None);
             if answers.iter().any(|(_, it)| !it.is_asked || !it.is_movable) {
                 break;
-            } else if answers.is_empty() && !self.has_ranks() {
+            } else if answers.is_empty()
+                && self.has_ranks().map_or_else(|| !is_running(self.job).unwrap_or(true), |it| !it)
+            {
                 return End::Left;
             } else if counted_at.elapsed() >= CENSUS_PERIOD {
                 unheard = match self.take_census() {

@@ -28,11 +28,12 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     let [job] = &jobs[..] else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
-    if job.is_of_keepers() {
-        warn("no model runs on this machine now, so this holds only for the keepers");
+    // Models follow their keepers, in this pass and the next. Telling them too only saves a moment.
+    suspend_job(job.keepers.as_deref().unwrap_or(job), time)?;
+    if job.keepers.is_some() {
+        let nodes = 0..job.overview.directory.nodes().len();
+        job.asker()?.ask(&Vec::from_iter(nodes.map(|node| (node, Question::SuspendTimeouts(time)))));
     }
-    // The keepers would take a stopped node for a lost one too.
-    job.keepers.as_deref().into_iter().chain([job]).try_for_each(|job| suspend_job(job, time))?;
     Ok(print::line(&match time.is_zero() {
         true => format!("The timeouts of {} are in force.", job.program),
         false => {

@@ -148,15 +148,16 @@ fn a_program_that_starts_up_with_another_library_runs_and_draws_one_warning() {
 }
 
 #[test]
-fn a_program_that_needs_open_mpis_library_runs_and_draws_one_warning() {
+fn a_program_that_needs_open_mpis_library_is_refused_unless_it_has_one_rank() {
     let folder = tempfile::tempdir().unwrap();
     let script = "echo 'int main(void) { return 0; }' > main.c && cc -shared main.c -o libmpi.so.40 &&
                   cc main.c -Wl,--no-as-needed,-rpath,$PWD -L. -l:libmpi.so.40 -o model";
     assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success());
     let warning = "model is not using Shoal but Open MPI";
     run(&mut mpiexec(&format!("-n 2 -wdir {} ./model", folder.path().display()), ""))
-        .assert_one_line(0, warning);
-    run(mpiexec("-n 2 model", "").env("PATH", folder.path())).assert_one_line(0, warning);
+        .assert_one_line(2, warning);
+    run(mpiexec("-n 2 model", "").env("PATH", folder.path())).assert_one_line(2, warning);
+    run(mpiexec("-n 1 model", "").env("PATH", folder.path())).assert_one_line(0, warning);
 }
 
 #[test]

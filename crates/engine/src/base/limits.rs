@@ -35,6 +35,8 @@ pub(crate) const ROTATING_LANES: usize = table(64, 2);
 
 /// Beyond the latest few, a communicator keeps plans of vector collectives only while they take no more than this together.
 pub(crate) const VECTOR_PLAN_BYTES: usize = 128 << 10;
+/// The tables of slabs in all of them, even those few. A call with a longer table moves so much that planning it again costs little.
+pub(crate) const VECTOR_TABLE_BYTES: usize = 1 << 20;
 /// Those few: the transposes of a spectral solver, there and back.
 pub(crate) const LEAST_VECTOR_PLANS: usize = 4;
 

@@ -344,6 +344,11 @@ impl<M: Clone> RunningPlan<M> {
         bytes(&self.strand_states) + steps.sum::<usize>()
     }
 
+    /// The memory of the [tables](shoal_plan::Strand::table_bytes) among that which is left out.
+    pub fn table_bytes(&self) -> usize {
+        self.strand_states.iter().flat_map(|it| &it.strand).map(|strand| strand.table_bytes).sum()
+    }
+
     pub fn rewind(&mut self) {
         for strand_state in &mut self.strand_states {
             strand_state.enter(0);
@@ -563,7 +568,7 @@ impl<M: Clone> StrandState<M> {
         }
         context.worker.store_fence();
         if context.lane == Lane::Bulk {
-            context.worker.pacing.allowance.spend(work_bytes);
+            context.worker.pacing.spend(work_bytes);
         }
         Ok(self.position() != start)
     }

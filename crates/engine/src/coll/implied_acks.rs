@@ -4,7 +4,7 @@
 //! ended here, every member has received all frames of the one before. A channel that carries frames only one way would
 //! otherwise have to ask for that news. See journal/free-receivers.md.
 
-use shoal_plan::Step;
+use shoal_plan::{Lane, Step};
 use shoal_wire::{CollFrame, Fabric, Frame, Header, Signature};
 
 use super::executor::RunningPlan;
@@ -54,7 +54,7 @@ fn tell_transport<F: Fabric>(
     };
     for step in plan.strand_states.iter().flat_map(|state| &state.steps) {
         if let Step::Send { to, .. } = *step {
-            fabric.note_received(peer_table.group.process(to), &has_arrived);
+            fabric.note_received(peer_table.group.process(to), Lane::Small, &has_arrived);
         }
     }
 }

@@ -502,7 +502,7 @@ impl<F: Fabric> Collectives<F> {
                 && let Some(to) = running_plan.claim(envelope, bytes)
             {
                 let to = to.map_err(|cause| peer_table.blame(from, cause))?;
-                worker.pacing.allowance.spend(bytes / 2);
+                worker.pacing.spend(bytes / 2);
                 if landing == Landing::Elsewhere {
                     spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
                     worker.store_fence();

@@ -257,9 +257,7 @@ mod tests {
         assert!(bytes <= 4 << 20, "over the budget: {} KiB", bytes >> 10);
     }
 
-    /// A known issue. Once it is mended, expect no panic.
     #[test]
-    #[should_panic(expected = "over the budget")]
     fn so_does_one_long_scan() {
         let reduction = Reduction { element_bytes: 8, ordered: true };
         fits_the_budget_on_three_groups(&Call::new(

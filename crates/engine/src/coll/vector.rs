@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::Invocation;
 use super::executor::RunningPlan;
-use crate::base::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, vector_plans};
+use crate::base::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, VECTOR_TABLE_BYTES, vector_plans};
 use crate::worker::{PeerTable, Worker};
 
 /// What a kept plan holds for each count, about: the count itself, and where its block lies.
@@ -83,6 +83,8 @@ pub(super) struct VectorColl<F: Fabric> {
     /// Whether the votes have summaries.
     has_summaries: bool,
     oldest: usize,
+    /// Whether a plan has been made since they were last trimmed.
+    has_new_plan: bool,
     /// The index of the running plan, in `preludes` or `kept`.
     current: usize,
 }
@@ -100,6 +102,7 @@ impl<F: Fabric> VectorColl<F> {
             has_listings: false,
             has_summaries: false,
             oldest: 0,
+            has_new_plan: false,
             current: 0,
         }
     }
@@ -182,7 +185,12 @@ impl<F: Fabric> VectorColl<F> {
             Stage::Return => {
                 self.keep_and_run(peer_table, call, count_exchange().plan(&self.answer(worker)))?
             }
-            Stage::Exchange => return Ok(false),
+            Stage::Exchange => {
+                if std::mem::take(&mut self.has_new_plan) {
+                    self.trim();
+                }
+                return Ok(false);
+            }
         }
         Ok(true)
     }
@@ -198,20 +206,23 @@ impl<F: Fabric> VectorColl<F> {
         self.calls[self.oldest] = Some((call.clone(), self.may_expose));
         self.exchange(self.oldest);
         self.oldest = (self.oldest + 1) % self.kept.len();
-        self.trim();
+        self.has_new_plan = true;
         Ok(())
     }
 
     /// Drops the oldest plans, if there are too many bytes of them. Ranks need not agree on that, since they poll.
     fn trim(&mut self) {
-        let (count, mut bytes) = (self.kept.len(), 0);
+        let (count, mut bytes, mut table_bytes) = (self.kept.len(), 0, 0);
         for age in 0..count {
             let position = (self.oldest + count - 1 - age) % count;
-            let Some(running_plan) = &self.kept[position] else { return };
+            let Some(running_plan) = &self.kept[position] else { continue };
             let counts_bytes =
                 self.calls[position].as_ref().map_or(0, |(call, _)| size_of_val(call.counts.offsets()));
             bytes += running_plan.heap_bytes() + WORDS_PER_COUNT * counts_bytes;
-            if age >= LEAST_VECTOR_PLANS && bytes > VECTOR_PLAN_BYTES {
+            table_bytes += running_plan.table_bytes();
+            if age >= LEAST_VECTOR_PLANS && bytes + table_bytes > VECTOR_PLAN_BYTES
+                || table_bytes > VECTOR_TABLE_BYTES
+            {
                 (self.kept[position], self.calls[position]) = (None, None);
             }
         }

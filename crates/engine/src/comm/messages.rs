@@ -133,11 +133,13 @@ impl<F: Fabric> Comm<F> {
     fn send_long(
         &mut self,
         worker: &mut Worker<F>,
-        address @ (to, ..): (Rank, Tag, SendMode),
+        address @ (to, _, mode): (Rank, Tag, SendMode),
         data: Buffer<F::Region>,
         guarding: Guarding,
     ) -> (Request, bool) {
-        if self.obstacle(Some(to)).is_none()
+        // A buffered send's copy is charged until it is matched, which its sender must know before the receive can end.
+        if mode != SendMode::Buffered
+            && self.obstacle(Some(to)).is_none()
             && self.outgoing.may_send_with_rts(worker, &self.peer_table, to, data.bytes)
         {
             let request = worker.requests.open(self.peer_table.id, true);

@@ -17,6 +17,10 @@
 //!             <- Retracted  Cancelled ->   none has, and none will
 //! ```
 //! Between the last two frames no later message is matched. So if a failure ends the send, the receiver sees no gap.
+//!
+//! **Order.** Either lane may overtake the other, by any time. So every frame here takes the small lane, as do the
+//! [answers](crate::worker::Answer) that speak of them: a farewell or a proof of a deadlock comes behind all that its author has
+//! sent. Only fragments may take the bulk lane. They follow a CTS, so their receive is matched already, and no answer ends it.
 
 mod buffer_guard;
 mod receive;

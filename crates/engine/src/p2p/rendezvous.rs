@@ -144,11 +144,10 @@ impl<M: Clone> Transfer<M> {
         }
     }
 
-    /// It takes the fragments' own lane, where it also acknowledges them. So the sender's transport lets go of them with no copy.
     fn send_receipt<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
-        let (bytes, nothing) = (self.buffer.bytes, worker.nothing.clone());
+        let bytes = self.buffer.bytes;
         let receipt = Frame::Receiver(FromReceiver::Cts { number: self.number, offset: bytes, bytes });
-        peer_table.send(worker, self.envelope.source, Lane::Bulk, receipt, At(&nothing, 0), 0);
+        peer_table.tell(worker, self.envelope.source, receipt);
     }
 
     #[inline(always)]

@@ -3,6 +3,12 @@
 /// A program that begins no wait for this long is not stepping. Its service thread may have taken over.
 pub const LONGEST_GAP_NS: u64 = 2_000_000;
 
+/// Bulk work gets at least one part in so many of a rank's time. That is less than a shift, so steps that leave any room lose nothing.
+pub const SHARE_DIVISOR: u64 = 16;
+
+/// An absence of the program counts for at most this much, which bounds the turn that follows it.
+pub const MOST_OWED_NS: u64 = 64_000_000;
+
 /// How many kinds of wait a rank remembers the length of.
 pub const REMEMBERED_WAITS: usize = 32;
 

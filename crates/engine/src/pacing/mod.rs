@@ -2,12 +2,13 @@
 //!
 //! Every core has a rank, and every step waits for the slowest. But each rank is idle while a step's messages are on
 //! their way. So a rank that waits for something else does its bulk work in slices that [fit into that wait](waits), and
-//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait.
+//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait. Whatever the steps leave, it gets [a least share](share).
 //!
 //! None of this orders anything, and [`Engine::progress`](crate::Engine::progress) ignores it. So a wrong prediction costs only time.
 
 mod ledger;
 mod limits;
+mod share;
 mod waits;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ use self::limits::{
     LONG_LEAD_WRITES, LONGEST_GAP_NS, PART_BYTES, PASS_BYTES, SHIFT_PERCENT, SHORT_HOP_NS,
     URGENT_FRAME_BYTES,
 };
+use self::share::Share;
 pub(crate) use self::waits::Stage;
 use self::waits::{Room, Waits};
 use crate::base::Request;
@@ -42,6 +44,7 @@ pub(crate) struct Pacing {
     held_until_ns: Option<u64>,
     /// Whether the last pass was in a step's wait.
     has_just_waited: bool,
+    share: Share,
     speed: Speed,
     waits: Waits,
 }
@@ -124,7 +127,7 @@ impl Allowance {
         self.spent_bytes >= self.pass_bytes
     }
 
-    /// Whether there is time for a step, after `unspent_bytes` of work that have yet to be [spent](Self::spend).
+    /// Whether there is time for a step, after `unspent_bytes` of work that have yet to be [spent](Pacing::spend).
     #[inline]
     pub fn admits(&mut self, step: &Step, unspent_bytes: usize) -> bool {
         let is_urgent = matches!(*step, Step::Send { bytes, .. } if bytes <= self.urgent_bytes);
@@ -144,9 +147,8 @@ impl Allowance {
         gives_way
     }
 
-    #[inline]
-    pub fn spend(&mut self, bytes: usize) {
-        self.spent_bytes = self.spent_bytes.wrapping_add(bytes);
+    pub fn has_worked(&self) -> bool {
+        self.spent_bytes > 0
     }
 }
 
@@ -256,6 +258,41 @@ impl Pacing {
         })
     }
 
+    /// Whether bulk work has been short of its [share] for so long that it gets a turn now.
+    #[inline]
+    pub fn is_turn_due(&mut self, machine: &Machine, now_ns: u64) -> bool {
+        self.count_share(machine, now_ns, false);
+        self.share.is_due(self.frame_link_ns * machine.node_ranks as u64)
+    }
+
+    /// What a pass may do in a turn, unless that is over. `has_worked` says whether its last pass found bulk work.
+    pub fn allow_in_turn(&mut self, machine: &Machine, now_ns: u64, has_worked: bool) -> Option<Allowance> {
+        self.count_share(machine, now_ns, true);
+        if !has_worked {
+            self.share.cancel();
+        }
+        (!self.share.is_paid()).then(|| Allowance { pass_bytes: PASS_BYTES, ..Allowance::default() })
+    }
+
+    /// The turn is not to be taken for the program's computing.
+    pub fn end_turn(&mut self, time_ns: u64) {
+        self.waits.leave_out(time_ns);
+    }
+
+    #[inline]
+    fn count_share(&mut self, machine: &Machine, now_ns: u64, is_in_turn: bool) {
+        let core_ns = self.speed.time_ns(std::mem::take(&mut self.share.work_bytes));
+        let link_ns = std::mem::take(&mut self.share.link_ns) * machine.node_ranks as u64;
+        self.share.count(now_ns, core_ns.max(link_ns), is_in_turn);
+    }
+
+    /// Counts bulk work, in a pass of any kind.
+    #[inline]
+    pub fn spend(&mut self, bytes: usize) {
+        self.allowance.spent_bytes = self.allowance.spent_bytes.wrapping_add(bytes);
+        self.share.work_bytes = self.share.work_bytes.saturating_add(bytes).min(u32::MAX as usize);
+    }
+
     /// Books what a pass has sent, lifts its limits, and returns what became of them.
     #[inline]
     pub fn end_pass(&mut self, fabric: &mut impl Fabric, machine: &Machine) -> Allowance {
@@ -280,6 +317,7 @@ impl Pacing {
     #[inline]
     pub fn forget_background(&mut self) {
         (self.background, self.held_until_ns, self.ledger) = (None, None, Ledger::default());
+        self.share = Share::default();
     }
 
     /// Whether the waits are too short for the bulk work, which must then hold some steps up.
@@ -307,6 +345,7 @@ impl Pacing {
             return false;
         }
         self.book(fabric, machine, bytes);
+        self.share.link_ns += self.frame_link_ns;
         true
     }
 
@@ -349,8 +388,7 @@ mod tests {
     #[test]
     fn steps_that_each_fit_into_a_wait_are_not_admitted_if_together_they_do_not() {
         let send = Step::Send { to: 1, tag: 0, from: Space::Input.at(0), bytes: 100_000 };
-        let mut allowance = Allowance { step_bytes: 250_000, ..Allowance::default() };
-        allowance.spend(100_000);
+        let mut allowance = Allowance { step_bytes: 250_000, spent_bytes: 100_000, ..Allowance::default() };
         assert!(allowance.admits(&send, 0));
         assert!(!allowance.admits(&send, 100_000) && allowance.is_exceeded);
     }

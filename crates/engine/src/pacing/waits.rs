@@ -142,6 +142,12 @@ impl Waits {
         now_ns < self.shift_end_ns
     }
 
+    /// Leaves some time that has just passed out of the program's absence.
+    pub fn leave_out(&mut self, time_ns: u64) {
+        self.last_pass_ns += time_ns;
+        self.stage_began_ns += time_ns;
+    }
+
     /// What the present pass has time for.
     pub fn room(&mut self) -> Room {
         let (Estimate { mean_ns, deviation_ns, .. }, now_ns) = (self.expected, self.last_pass_ns);

@@ -26,7 +26,7 @@ pub(crate) struct Channel {
     is_broken: bool,
     /// Some point-to-point frame has been sent to the member.
     pub has_had_messages: bool,
-    /// The member has left the communicator, and everything that it sent has arrived.
+    /// The member has left the communicator, and everything that it sent on the small lane has arrived.
     pub departed: bool,
     /// The member will send no more messages, but a receive of its own may yet take one.
     pub only_listens: bool,
@@ -237,6 +237,7 @@ impl PeerTable {
         frame: Frame,
         Payload { at: payload, bytes, checksum }: Payload<F::Region>,
     ) {
+        debug_assert!(lane == Lane::Small || frame.may_be_overtaken(), "{frame:?} must keep its place");
         let process = self.group.process(to);
         let channel = self.channel_mut(to);
         if channel.is_broken {

@@ -49,6 +49,8 @@ struct State {
     pointer: OwnPointer,
     tuning: Tuning,
     is_atomic: bool,
+    /// Whether this rank has written at its own pointer, and at the shared one.
+    has_written_at: [bool; 2],
 }
 
 impl File {
@@ -61,6 +63,9 @@ impl File {
             match saved {
                 Ok(()) => self.sidecar.remove(&self.disk),
                 Err(_) => self.sidecar.remove_after_finalizing(),
+            }
+            if saved.is_ok() && self.mode.write {
+                self.disk.end_log()?;
             }
             if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
@@ -80,6 +85,9 @@ impl File {
         let consensus = self.begin("sync");
         let own_part = self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh());
         consensus.check(own_part)?;
+        if self.mode.write && self.disk.has_log() {
+            self.on_first_rank(&consensus, || self.disk.end_log())?;
+        }
         self.check_shared_pointer(&consensus)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::File;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, NOTHING};
 use crate::error::{Error, Result, fail};
 use crate::lock;
 use crate::sidecar::SharedPointer;
@@ -94,6 +94,35 @@ impl File {
             shared.set(self.ask(0, &consensus, find)?);
             Ok(())
         })
+    }
+
+    /// For a checkpoint: this rank's pointer and what it knows of the shared one, as far as it has written at them.
+    pub fn write_pointers(&self) -> [Option<u64>; 2] {
+        let shared = lock(&self.shared).as_ref().map_or(0, |it| it.seen);
+        let state = lock(&self.state);
+        [state.has_written_at[0].then_some(state.pointer.etypes), state.has_written_at[1].then_some(shared)]
+    }
+
+    /// Collective. Gives back what [`write_pointers`](Self::write_pointers) has returned in an earlier pass, if anything.
+    pub fn restore_pointers(&self, [own, shared]: [Option<u64>; 2]) -> Result {
+        lock(&self.state).has_written_at = [false; 2];
+        if !self.mode.write || !shoal_program::files::start::get().has_checkpoint {
+            return Ok(());
+        }
+        let consensus = self.begin("restore_pointers");
+        let [furthest] = consensus.minima(Ok([shared.map_or(NOTHING, |it| NOTHING - 1 - it)]))?;
+        if furthest != NOTHING {
+            self.with_shared_pointer(&consensus, |shared, _| {
+                shared.set(NOTHING - 1 - furthest);
+                Ok(())
+            })?;
+        }
+        let mut state = lock(&self.state);
+        state.has_written_at = [own.is_some(), furthest != NOTHING];
+        if let Some(etypes) = own {
+            state.pointer.move_to(etypes);
+        }
+        Ok(())
     }
 
     /// The byte of the file at which an etype of the view starts.

@@ -29,6 +29,7 @@ impl File {
     /// Checks an access, and moves the pointer that it uses past all that it asks for.
     pub fn prepare(&self, position: Position, buffer: Buffer) -> Result<Access> {
         let etypes = self.measure(&buffer)?;
+        self.note_use(position, buffer.direction);
         let start = match position {
             Position::At(start) => self.check_seekable().map(|()| start)?,
             Position::Shared => self.advance_shared(etypes)?,
@@ -41,6 +42,14 @@ impl File {
             }
         };
         Access::new(self.view(), start, buffer)
+    }
+
+    fn note_use(&self, position: Position, direction: Direction) {
+        match (position, direction) {
+            (Position::Individual, Direction::Write) => lock(&self.state).has_written_at[0] = true,
+            (Position::Shared, Direction::Write) => lock(&self.state).has_written_at[1] = true,
+            _ => {}
+        }
     }
 
     /// Carries out an access by this rank alone.
@@ -58,6 +67,7 @@ impl File {
     /// Collective. The ranks' buffers follow each other from the shared pointer on.
     pub fn transfer_ordered(&self, buffer: Buffer) -> Result<usize> {
         let consensus = self.begin(("ordered", buffer.direction));
+        self.note_use(Position::Shared, buffer.direction);
         let etypes = consensus.check(self.measure(&buffer))?;
         self.with_shared_pointer(&consensus, |shared, current| {
             let start = current.saturating_add(consensus.sum_below(etypes)?);

@@ -1,6 +1,7 @@
 //! Writes `MPIX_Checkpoint_protect(name, array)`, for allocatable and pointer arrays. See `src/followed.rs`.
 //!
-//! Such a dummy cannot be `type(*)`, so each type and kind has specific procedures of its own.
+//! Such a dummy cannot be `type(*)`, so each type and kind has specific procedures of its own. gfortran objects to those
+//! under `-std=f95` and `-std=f2003` even if they are never called, so the modules for an `OLD_STANDARD` leave them out.
 
 use crate::procedure::Binding;
 
@@ -37,7 +38,10 @@ pub fn specific_interfaces() -> String {
              {declaration}{target} :: array(..)\n    integer, optional, intent(out) :: ierror\n  end subroutine\n"
         )
     };
-    format!("interface\n{}end interface", specifics().map(body).collect::<String>())
+    format!(
+        "#ifndef OLD_STANDARD\ninterface\n{}end interface\n#endif",
+        specifics().map(body).collect::<String>()
+    )
 }
 
 /// In `mpi_f08` it extends the generic that the other form has. In `mpi` it takes that form in.
@@ -52,7 +56,8 @@ pub fn generic_interface(binding: Binding) -> String {
         }
         Binding::F08 => String::new(),
     };
-    format!("interface {GENERIC}\n{other_form}{}end interface", specifics().map(line).collect::<String>())
+    let lines: String = specifics().map(line).collect();
+    format!("interface {GENERIC}\n{other_form}#ifndef OLD_STANDARD\n{lines}#endif\nend interface")
 }
 
 pub fn entry_points() -> String {

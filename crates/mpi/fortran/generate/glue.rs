@@ -7,6 +7,9 @@ use crate::procedure::{Binding, Procedure, all, is_handle, own_function, procedu
 use crate::table::{Constant, Direction, Parameter, Shape, Table, prefixed};
 use crate::{reach, wide};
 
+/// The calls without buffers in which a promoted datatype's size does no harm, or is checked later.
+const WITHOUT_GUESSES: [&str; 4] = ["Pack_size", "File_set_view", "Type_commit", "Type_free"];
+
 /// The C ABI, as this crate sees it.
 pub fn c_declarations(table: &Table) -> String {
     let mut lines =
@@ -108,6 +111,12 @@ impl Body {
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
+        if ["Type_create_f90_real", "Type_create_f90_complex"].contains(&procedure.name()) {
+            body.checks += &format!(
+                "let _call = NamedCall::enter({:?}); dialect::refuse_short_reals(read(p), read(r));",
+                prefixed(procedure.name()) + ": "
+            );
+        }
         body.follow_views(procedure);
         body.check_datatypes(procedure);
         body.check_counterparts(procedure);
@@ -264,6 +273,12 @@ impl Body {
                 self.checks += &check_buffers(procedure, name);
             } else if procedure.has("buffer") {
                 self.checks += &format!("kinds::refuse_promoted(&{name}_c);");
+            } else if !WITHOUT_GUESSES.iter().any(|it| procedure.name().starts_with(it)) {
+                self.checks += &format!("default_real::guess(&mut {name}_c);");
+            }
+            if *name == "target_datatype" {
+                self.checks += "default_real::follow(&mut target_datatype_c[0], read(origin_datatype), origin_datatype_c[0]); \
+                                let is_target_promoted = kinds::has_promoted(&target_datatype_c);";
             }
             self.checks += &format!("kinds::resolve(&mut {name}_c);");
         }
@@ -289,7 +304,7 @@ impl Body {
     /// Holds each buffer's datatype against that of the file's view or the window's target.
     fn check_counterparts(&mut self, procedure: &Procedure) {
         let is_promoted = match procedure.parameter("target_datatype") {
-            Some(_) => "kinds::has_promoted(&[handle::widen(read(target_datatype))])",
+            Some(_) => "is_target_promoted",
             None if procedure.has("File") => "view::is_promoted(fh_c[0])",
             None => return,
         };
@@ -388,8 +403,9 @@ fn check_buffers(procedure: &Procedure, datatype: &str) -> String {
     if let Some(side) = datatype.strip_suffix("types") {
         let width = count_type(procedure.count_of(&format!("{side}buf")).expect("each datatype has a count"));
         return format!(
-            "for (peer, &each) in {datatype}_c.iter().enumerate() {{ \
-             if *{side}counts.cast::<{width}>().add(peer) > 0 {{ kinds::check(each, {side}buf, None); }} }}"
+            "for (peer, each) in {datatype}_c.iter_mut().enumerate() {{ \
+             if *{side}counts.cast::<{width}>().add(peer) > 0 {{ \
+             default_real::fit(each, &[(true, {side}buf)]); kinds::check(*each, {side}buf, None); }} }}"
         );
     }
     let mut statements = String::new();
@@ -399,9 +415,11 @@ fn check_buffers(procedure: &Procedure, datatype: &str) -> String {
             "if op_c[0] >= handle::FIRST_MADE && {datatype}_c[0] < handle::FIRST_MADE {{ kinds::refuse_promoted(&{datatype}_c); }}"
         );
     }
-    for Parameter { name, .. } in
-        procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype))
-    {
+    let buffers = || procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype));
+    let listed: String =
+        buffers().map(|Parameter { name, .. }| format!("({name}_is_used, {name}),")).collect();
+    statements += &format!("default_real::fit(&mut {datatype}_c[0], &[{listed}]);");
+    for Parameter { name, .. } in buffers() {
         let count = match procedure.count_of(name).filter(|it| it.kind.shape == Shape::Scalar) {
             Some(count) => format!("Some(read::<{}>({}).into())", count_type(count), count.name),
             None => "None".to_owned(),
@@ -483,6 +501,9 @@ fn is_used(procedure: &Procedure, buffer: &str) -> String {
         if buffer == "origin_addr" && procedure.has("Op") {
             conditions.push("handle::widen(read(op)) != c::NO_OP".to_owned());
         }
+    }
+    if let Some(size) = procedure.parameter("size").filter(|_| procedure.has("Win")) {
+        conditions.push(is_positive(size));
     }
     let mut has_peer = Vec::new();
     for (peer, its_buffer) in [("dest", "sendbuf"), ("source", "recvbuf")] {

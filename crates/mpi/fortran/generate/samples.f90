@@ -12,7 +12,13 @@ subroutine shoal_show_descriptors() bind(c)
     subroutine of_shapes(line, plane, cube) bind(c, name='mpi_shoal_sample_shapes')
       type(*), intent(in) :: line(..), plane(..), cube(..)
     end subroutine
+    subroutine of_kinds(are_floats) bind(c, name='mpi_shoal_sample_kinds')
+      import
+      logical(c_bool), intent(in) :: are_floats(*)
+    end subroutine
   end interface
+  integer :: p, r
+  logical(c_bool), parameter :: are_floats(7 * 38) = [((selected_real_kind(p, r) == c_float, r=0, 37), p=0, 6)]
   integer, parameter :: extended = max(selected_real_kind(18), c_double), quadruple = max(selected_real_kind(33), c_double)
   type, bind(c) :: derived
     integer(c_int) :: part
@@ -34,6 +40,7 @@ subroutine shoal_show_descriptors() bind(c)
   complex(extended), save :: c10(1)
   complex(quadruple), save :: c16(1)
 
+  call of_kinds(are_floats)
   call of_type(things, plane(1:13:2, 1:31:3), 5, 0)
   call of_type(r8, plane(1:13:2, 1:31:3), 3, 0)
   call of_type(r4, plane(1:13:2, 1:31:3), 3, 0)

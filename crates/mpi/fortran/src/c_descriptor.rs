@@ -4,9 +4,10 @@
 //! So each is turned into a descriptor like gfortran's own that no check doubts.
 
 use std::ffi::c_int;
+use std::slice;
 
-use crate::section::{self, Descriptor, Dimension, MOST_DIMENSIONS};
-use crate::{Ref, array};
+use crate::section::{self, BEYOND_ANY_ELEMENT_BYTES, Descriptor, Dimension, MOST_DIMENSIONS};
+use crate::{Ref, array, refuse};
 
 /// gfortran's `CFI_cdesc_t`.
 #[repr(C)]
@@ -41,17 +42,29 @@ pub unsafe fn is_well_formed(descriptor: Ref) -> bool {
         && is_sized_as_typed
 }
 
-/// Called by a stub, for a buffer that is contiguous. If `x = pack(...)` has allocated it, gfortran has made its strides of any number.
+/// Called by a stub, for a buffer that the plug-in takes for contiguous. If `x = pack(...)` has allocated it, gfortran has made its
+/// strides of a unit that it never set. Only strides that no section can have are replaced. Any others must be right already, so a
+/// buffer that the plug-in has misjudged is refused, and never sent wrongly.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mpi_shoal_mend_strides(head: *mut Head) {
     // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank, and was made for this call.
-    unsafe {
-        let (dimensions, mut stride_bytes) =
-            ((&raw mut (*head).dimensions).cast::<[isize; 3]>(), (*head).element_bytes as isize);
-        for index in 0..(*head).rank as usize {
-            let [_, extent, stride] = &mut *dimensions.add(index);
-            (*stride, stride_bytes) = (stride_bytes, stride_bytes.wrapping_mul(*extent));
-        }
+    let (first, element_bytes, dimensions) = unsafe {
+        let dimensions = (&raw mut (*head).dimensions).cast::<[isize; 3]>();
+        ((*head).first, (*head).element_bytes, slice::from_raw_parts_mut(dimensions, (*head).rank as usize))
+    };
+    let (mut differs, mut is_unset) = (false, first.is_null());
+    let mut dense_bytes = element_bytes as isize;
+    for [_, extent, stride] in dimensions {
+        let is_possible = (element_bytes..BEYOND_ANY_ELEMENT_BYTES).contains(&stride.unsigned_abs());
+        differs |= *extent > 1 && *stride != dense_bytes;
+        is_unset |= *extent > 1 && !is_possible;
+        (*stride, dense_bytes) = (dense_bytes, dense_bytes.wrapping_mul(*extent));
+    }
+    if differs && !is_unset && dense_bytes != 0 {
+        refuse(
+            "a buffer that should be contiguous has come with gaps, as may a local array that x = pack(...) has allocated; \
+             allocate it before the assignment, or pass a copy",
+        );
     }
 }
 

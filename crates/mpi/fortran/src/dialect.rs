@@ -11,7 +11,7 @@ use std::sync::{Mutex, OnceLock};
 
 use crate::c_descriptor::Converted;
 use crate::section::{self, MOST_DIMENSIONS};
-use crate::{Ref, read, refuse};
+use crate::{Ref, c, read, refuse};
 
 /// The address, the length of an element and the version come before this.
 const FIRST_FREE_BYTE: usize = 20;
@@ -43,6 +43,26 @@ static DIALECT: OnceLock<Option<Dialect>> = OnceLock::new();
 static HAS_SEVERAL: AtomicBool = AtomicBool::new(false);
 /// The samples of types so far, each with the bytes before its dimensions.
 static SAMPLES: Mutex<Vec<(Element, Vec<u8>)>> = Mutex::new(Vec::new());
+
+/// For each precision and range that C's `float` has, whether the compiler selects that kind, and no shorter one.
+static ARE_FLOATS: Mutex<[[u8; 38]; 7]> = Mutex::new([[1; _]; _]);
+
+#[unsafe(no_mangle)]
+extern "C" fn mpi_shoal_sample_kinds(are_floats: &[[u8; 38]; 7]) {
+    *ARE_FLOATS.lock().expect("nothing panics with it") = *are_floats;
+}
+
+/// For the arguments of `MPI_Type_create_f90_real`, which knows no kind that is shorter than `float`.
+pub fn refuse_short_reals(precision: c_int, range: c_int) {
+    let are_floats = *ARE_FLOATS.lock().expect("nothing panics with it");
+    let is_float = are_floats.get(precision.max(0) as usize).and_then(|row| row.get(range.max(0) as usize));
+    if [precision, range] != [c::UNDEFINED; 2] && is_float == Some(&0) {
+        refuse(
+            "this compiler selects reals of under 4 bytes for that precision and range, and MPI has no datatype for those; \
+             ask for a precision of 6, for the buffer too",
+        );
+    }
+}
 
 /// The offset of the first dimension's member that has these values in the sample of rank 2.
 unsafe fn member_with(plane: Ref, values: [isize; 2]) -> Option<usize> {

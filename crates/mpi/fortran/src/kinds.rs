@@ -1,7 +1,7 @@
 //! Keeps a datatype from describing numbers of another size, as `MPI_REAL` would under `-fdefault-real-8`.
 //!
-//! Under that flag `MPI_REAL` is a handle of its own, which is called promoted here, and has 8 bytes. No buffer changes a datatype's size.
-//! But some programs mean `real(4)` by it, so a call that moves data needs a buffer that confirms the size.
+//! Under that flag `MPI_REAL` is a handle of its own, which is called promoted here, and has 8 bytes. But some programs mean
+//! `real(4)` by it, so a call that moves data needs a buffer that confirms the size, or that [narrows](crate::default_real) the handle.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -118,7 +118,7 @@ pub fn resolve(datatypes: &mut [Handle]) {
 }
 
 #[cold]
-fn refuse_unconfirmed() -> ! {
+pub fn refuse_unconfirmed() -> ! {
     refuse(
         "-fdefault-real-8 or a like flag has widened REAL, and this call cannot tell which size MPI_REAL \
          or its kin mean, here or in a derived datatype; name the size, as in MPI_REAL8 or MPI_REAL4",

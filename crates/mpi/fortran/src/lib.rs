@@ -14,6 +14,7 @@ mod argument;
 mod attribute;
 mod c_descriptor;
 mod callback;
+mod default_real;
 mod dialect;
 mod followed;
 mod format;

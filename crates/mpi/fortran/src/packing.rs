@@ -106,7 +106,9 @@ extern "C" fn mpi_shoal_note_free(block: Ref) {
     let (call, kept) = KEPT.get();
     // A call that only notes the address has no holder, and an array may well be deallocated right after that.
     let is_held = || holders().get(&this_thread()).is_some_and(|holder| holder.is_some());
-    if !block.is_null() && kept.contains(&block) && is_held() {
+    // But checkpoints go on reading a protected array.
+    if !block.is_null() && kept.contains(&block) && (call.starts_with("MPIX_Checkpoint_protect") || is_held())
+    {
         let _call = NamedCall::enter(call);
         refuse(
             "its buffer has been freed while the call still needs it, so it is a temporary copy that the compiler has made of \

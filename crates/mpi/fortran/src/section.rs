@@ -20,7 +20,7 @@ const CHARACTER: u8 = 6;
 /// `type(c_ptr)`, `type(c_funptr)` or `class(*)`.
 const OPAQUE: u8 = 10;
 
-const BEYOND_ANY_ELEMENT_BYTES: usize = 1 << 40;
+pub const BEYOND_ANY_ELEMENT_BYTES: usize = 1 << 40;
 pub const MOST_DIMENSIONS: usize = 15;
 
 /// An attribute that gfortran never sets.

@@ -114,7 +114,14 @@ fn body(table: &Table, mpich: &Mpich, call: &Call) -> String {
         None => format!("c::P{}", prefixed(name)),
     };
     let result = if signature.result.is_some() { "code" } else { "Code::outward(code)" };
-    format!("{} let code = {callee}({}); {} {result}", body.before, body.arguments.join(", "), body.after)
+    let Body { before, arguments, after, .. } = body;
+    // The loop's passes are the program's own code, whose errors cannot wait for its end.
+    let outer = if name == "MPIX_Run_resilient" { "None" } else { "handler::enter()" };
+    format!(
+        "let outer = {outer}; let code = {{ {before} let code = {callee}({}); {after} code }}; \
+         handler::leave(outer); {result}",
+        arguments.join(", ")
+    )
 }
 
 /// Returns what to pass for one parameter.
@@ -183,7 +190,7 @@ fn callback(signature: &Signature, name: &str, base: &str) -> String {
     };
     match base.to_lowercase() {
         role if role.starts_with("user_") => format!("adapter::of_operation({name})"),
-        role if role.contains("errhandler") => format!("adapter::of_handler::<{object}>({name})"),
+        role if role.contains("errhandler") => format!("handler::of::<{object}>({name})"),
         role if role.contains("copy") => format!("adapter::of_copy::<{object}>({name})"),
         role if role.contains("delete") => format!("adapter::of_delete::<{object}>({name})"),
         role if role.starts_with("grequest") => {

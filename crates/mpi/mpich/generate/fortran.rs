@@ -33,7 +33,12 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
         None => ("()".to_owned(), if procedure.has_ierror() { "report(ierror, code)" } else { "" }),
     };
     let (name, Body { before, arguments, after, .. }) = (procedure.name(), body);
-    let call = format!("{before} let code = enter_{name}({}); {after} {ending}", arguments.join(", "));
+    let look = if arguments.iter().any(|it| it.contains("sentinel::")) || before.contains("sentinel::") {
+        "sentinel::find_copies();"
+    } else {
+        ""
+    };
+    let call = format!("{look} {before} let code = enter_{name}({}); {after} {ending}", arguments.join(", "));
     let forms = if procedure.has_cptr_form() { &["", "_cptr"][..] } else { &[""] };
     let door = |profiling, form| {
         let name = format!("{profiling}{}{form}_", prefixed(name).to_lowercase());

@@ -16,9 +16,6 @@ mod values;
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-/// How many different functions a program may make operations and error handlers of.
-const TRAMPOLINES: usize = 1024;
-
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=generate");
 
@@ -26,8 +23,6 @@ fn main() -> io::Result<()> {
         table::Table::parse([table::ABI, include_str!("../../fortran/fortran.table")].concat().leak());
     let mpich = values::Mpich::parse(include_str!("../mpich.table"));
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
-    let trampolines: String = (0..TRAMPOLINES).map(|index| format!("trampoline::<{index}>,")).collect();
-    fs::write(out.join("trampolines.rs"), format!("[{trampolines}]"))?;
     fs::write(out.join("values.rs"), mpich.values())?;
     fs::write(out.join("c.rs"), c::standard_abi(&table))?;
     fs::write(out.join("entry.rs"), c::entry_points(&table, &mpich) + &fortran::entry_points(&table))

@@ -1,71 +1,35 @@
 //! What Shoal calls in place of the program's functions, which must be given MPICH's handles and codes.
 //!
-//! Where a function has an extra state, that is replaced by a [`State`]. Operations and error handlers have none, so
-//! each different function is given a trampoline of its own, which knows it by its place in a table.
+//! Where a function has an extra state, that is replaced by a [`State`]. Operations and
+//! [error handlers](crate::handler) have none, so Shoal keeps their function as a context, and passes that as one more argument.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{c_int, c_void};
+use std::collections::BTreeSet;
+use std::ffi::c_int;
 use std::mem::transmute;
-use std::ptr::{null_mut, with_exposed_provenance_mut};
-use std::sync::{Mutex, OnceLock};
+use std::ptr::with_exposed_provenance_mut;
+use std::sync::Mutex;
 
 use crate::handle::Handle;
 use crate::status::Status;
 use crate::value::{Code, Datatype, Key, Value};
 use crate::{Ref, c, read};
 
-/// Calls the program's function with the arguments that a trampoline was given.
-type Adapter = unsafe fn(function: Ref, arguments: [Ref; 4]);
-
-const TRAMPOLINES: &[unsafe extern "C" fn(Ref, Ref, Ref, Ref)] =
-    &include!(concat!(env!("OUT_DIR"), "/trampolines.rs"));
-static TARGETS: [OnceLock<(Adapter, usize)>; TRAMPOLINES.len()] = [const { OnceLock::new() }; _];
-
-unsafe extern "C" fn trampoline<const INDEX: usize>(a: Ref, b: Ref, c: Ref, d: Ref) {
-    // SAFETY: Shoal calls it as the function that it stands for.
-    unsafe { bounce(a, b, c, d, INDEX) }
-}
-
-#[inline(never)]
-unsafe fn bounce(a: Ref, b: Ref, c: Ref, d: Ref, index: usize) {
-    let &(adapter, function) =
-        TARGETS[index].get().expect("only a trampoline that has a target is handed out");
-    // SAFETY: the adapter was chosen for this function.
-    unsafe { adapter(with_exposed_provenance_mut(function), [a, b, c, d]) }
-}
-
-/// Null, which Shoal refuses, if the function is null or there is no trampoline left.
-fn trampoline_to(function: Ref, adapter: Adapter) -> Ref {
-    static PLACES: Mutex<BTreeMap<(usize, usize), usize>> = Mutex::new(BTreeMap::new());
-    let (mut places, address) =
-        (PLACES.lock().expect("nothing panics with it"), function.expose_provenance());
-    let next = places.len();
-    let index = *places.entry((address, adapter as usize)).or_insert(next);
-    let Some(target) = TARGETS.get(index) else {
-        eprintln!(
-            "shoal: through MPICH's ABI, at most {} functions can be operations or error handlers",
-            TARGETS.len()
-        );
-        return null_mut();
-    };
-    target.get_or_init(|| (adapter, address));
-    if function.is_null() { function } else { TRAMPOLINES[index] as Ref }
+/// Returns `adapter`, which the next operation or handler is to call with `function` as its context. Shoal refuses a null one.
+pub fn in_place_of(function: Ref, adapter: Ref) -> Ref {
+    // SAFETY: the context is only kept.
+    unsafe { c::PMPIX_Adapter_set_context(function) };
+    if function.is_null() { function } else { adapter }
 }
 
 pub fn of_operation(function: Ref) -> Ref {
-    // SAFETY: these are an operation's arguments.
-    trampoline_to(function, |function, [input, inout, length, datatype]| unsafe {
-        let function = transmute::<Ref, unsafe extern "C" fn(Ref, Ref, Ref, *mut c_int)>(function);
-        function(input, inout, length, &mut Datatype::outward(read(datatype)))
-    })
-}
-
-pub fn of_handler<Object: Value>(function: Ref) -> Ref {
-    // SAFETY: these are an error handler's arguments.
-    trampoline_to(function, |function, [object, code, ..]| unsafe {
-        let function = transmute::<Ref, unsafe extern "C" fn(*mut Object::Theirs, *mut c_int, ...)>(function);
-        function(&mut Object::outward(read(object)), &mut Code::outward(read(code)), null_mut::<c_void>())
-    })
+    unsafe extern "C" fn operate(input: Ref, inout: Ref, length: Ref, datatype: Ref, function: Ref) {
+        // SAFETY: these are an operation's arguments.
+        unsafe {
+            let function = transmute::<Ref, unsafe extern "C" fn(Ref, Ref, Ref, *mut c_int)>(function);
+            function(input, inout, length, &mut Datatype::outward(read(datatype)))
+        }
+    }
+    in_place_of(function, operate as Ref)
 }
 
 /// The program's functions, in the order of the call that registered them, and its extra state.

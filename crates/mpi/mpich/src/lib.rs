@@ -11,6 +11,7 @@
 #![expect(unsafe_code, reason = "C passes raw pointers")]
 
 mod adapter;
+mod handler;
 mod place;
 mod sentinel;
 mod special;

@@ -6,11 +6,11 @@ use shoal_os::{Element, ExactSum};
 
 use crate::abi::*;
 use crate::error::{Result, fail};
-use crate::request::Blocking;
 use crate::{comm, datatype};
 
 pub fn exact_sum(terms: Address, count: Count, datatype: Datatype, sum: &Cell<f64>, comm: Comm) -> Result {
-    if comm::get(comm)?.is_inter() {
+    let comm = comm::get(comm)?;
+    if comm.is_inter() {
         fail!(ERR_COMM, "an exact sum needs an intracommunicator");
     }
     let datatype = datatype::get_for(count, datatype)?;
@@ -19,9 +19,7 @@ pub fn exact_sum(terms: Address, count: Count, datatype: Datatype, sum: &Cell<f6
         fail!(ERR_TYPE, "the datatype must be of doubles alone, such as MPI_DOUBLE or MPI_REAL8");
     }
     let mut exact = ExactSum::of(&terms);
-    let words = exact.words();
-    let (length, words) = (words.len() as Count, Address::of(words.as_mut_ptr()));
-    super::allreduce(Address::IN_PLACE, words, length, INT64_T, SUM, comm, Blocking)?;
+    comm.add_up_exactly(&mut exact)?;
     sum.set(exact.rounded());
     Ok(())
 }

@@ -37,7 +37,7 @@ static ON_LOAD: extern "C" fn() = {
         shoal::init::outlet::note_given_streams();
         if wants_keeper {
             crate::guard::end_on_panic();
-            shoal_checkpoint::enter_keeper();
+            shoal_checkpoint::enter_keeper_before_main();
         }
         // A serial tool that was only built with `mpicc` is no rank, even if it asks `MPI_Initialized`.
         if exit::may_call("libmpi", &keeping::STARTS) {

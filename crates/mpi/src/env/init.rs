@@ -83,6 +83,15 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     INITIALIZED.get_or_init(|| Initialized { job, thread_level, pid: process::id() });
     IS_MAIN_THREAD.set(true);
     provided.set(thread_level);
+    if crate::resilient::keeping::may_recover_by_hand() { raise_gate() } else { Ok(()) }
+}
+
+/// For a program that recovers by hand. One that has loaded the library late, as Python does, shows that only by its first agreement.
+pub fn raise_gate() -> Result {
+    static IS_RAISED: AtomicBool = AtomicBool::new(false);
+    if !IS_RAISED.swap(true, Ordering::Relaxed) {
+        get()?.raise_gate()?;
+    }
     Ok(())
 }
 

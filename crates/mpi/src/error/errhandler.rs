@@ -76,6 +76,8 @@ impl Handler {
         let handler = Self { errhandler, is_file_default: false }.counted();
         if !handler.is_fatal() {
             shoal::progress::ending::set_errors_fatal(false);
+            // Until now a revocation would have ended the job as surely as a deadlock does.
+            _ = init::get().map(|job| job.expect_revocations(true));
         }
         Ok(handler)
     }
@@ -231,9 +233,11 @@ pub fn create_errhandler<H: Handled>(
     function: Option<unsafe extern "C" fn(*mut H, *mut c_int, ...)>,
     errhandler: &Cell<Errhandler>,
 ) -> Result {
+    let context = crate::adapter::take_context();
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
     // SAFETY: the program gave this function for such arguments.
-    let function = Box::new(move |bits, mut code| unsafe { function(&mut H::from_bits(bits), &mut code) });
+    let function =
+        Box::new(move |bits, mut code| unsafe { function(&mut H::from_bits(bits), &mut code, context) });
     let holders = Mutex::new(Holders { program: 1, library: 0 });
     errhandler.set(CUSTOM.insert(Custom { kind: H::KIND, function, holders })?);
     Ok(())

@@ -6,10 +6,10 @@ pub mod unchecked;
 pub mod view;
 
 use std::cell::Cell;
-use std::ffi::{OsStr, c_int};
+use std::ffi::{OsStr, OsString, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use shoal_io::{ErrorKind, Mode};
 
@@ -80,6 +80,22 @@ const CLASSES: [(ErrorKind, c_int); 16] = [
     (ErrorKind::UnsupportedOperation, ERR_UNSUPPORTED_OPERATION),
     (ErrorKind::UnsupportedRepresentation, ERR_UNSUPPORTED_DATAREP),
 ];
+
+/// NetCDF reads `errno` after an error of such a class, on every rank.
+pub fn set_errno(class: c_int) {
+    let number = match class {
+        ERR_ACCESS => libc::EACCES,
+        ERR_FILE_EXISTS => libc::EEXIST,
+        ERR_IO => libc::EIO,
+        ERR_NO_SPACE => libc::ENOSPC,
+        ERR_NO_SUCH_FILE => libc::ENOENT,
+        ERR_QUOTA => libc::EDQUOT,
+        ERR_READ_ONLY => libc::EROFS,
+        _ => return,
+    };
+    // SAFETY: it is this thread's own.
+    unsafe { *libc::__errno_location() = number };
+}
 
 impl From<shoal_io::Error> for Error {
     fn from(error: shoal_io::Error) -> Self {
@@ -169,6 +185,33 @@ pub fn check_written() -> Result {
     let files = lock(&UNCLOSED).clone();
     files.iter().try_for_each(|file| file.flush())?;
     unchecked::check()
+}
+
+/// The files that the set-up of a resilient loop has left open.
+static EARLY: OnceLock<Vec<Weak<shoal_io::File>>> = OnceLock::new();
+
+type Pointers = Vec<(OsString, [Option<u64>; 2])>;
+
+fn last_name(file: &shoal_io::File) -> OsString {
+    file.path().file_name().unwrap_or_default().into()
+}
+
+/// For the end of a set-up. Its files' pointers go back to where they were at the checkpoint. Only the first call counts.
+pub fn restore_pointers(saved: &mut Pointers) -> Result {
+    let files = lock(&UNCLOSED).clone();
+    if EARLY.set(files.iter().map(Arc::downgrade).collect()).is_ok() {
+        for file in files {
+            let own = saved.iter().position(|it| it.0 == last_name(&file)).map(|index| saved.remove(index).1);
+            file.restore_pointers(own.unwrap_or_default())?;
+        }
+    }
+    Ok(())
+}
+
+/// For a commit.
+pub fn pointers() -> Pointers {
+    let files = EARLY.get().into_iter().flatten().filter_map(Weak::upgrade);
+    files.map(|file| (last_name(&file), file.write_pointers())).collect()
 }
 
 /// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.

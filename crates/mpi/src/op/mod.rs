@@ -81,8 +81,9 @@ fn created<'call>(op: Op) -> Result<&'call Created> {
 }
 
 pub fn op_create(function: Option<impl Pointer>, commute: c_int, op: &Cell<Op>) -> Result {
+    let context = crate::adapter::take_context();
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
-    op.set(CREATED.insert(Created { function: function.into(), is_commutative: commute != 0 })?);
+    op.set(CREATED.insert(Created { function: function.with(context), is_commutative: commute != 0 })?);
     Ok(())
 }
 

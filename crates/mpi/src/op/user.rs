@@ -2,6 +2,7 @@
 
 use std::ffi::c_int;
 use std::fmt;
+use std::mem::transmute;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
@@ -19,28 +20,30 @@ use crate::limits::UNCHECKED_SPAN_BYTES;
 const ALIGNMENT_BYTES: isize = 64;
 
 type Callback<Length> = unsafe extern "C" fn(Address, Address, *mut Length, *mut Datatype);
+/// As it is called, with an [adapter's context](crate::adapter::set_context).
+type Called<Length> = unsafe extern "C" fn(Address, Address, *mut Length, *mut Datatype, usize);
 
 /// The function, in either of its C types. Fortran's looks like C's, since a handle's first bytes are its integer.
 #[derive(Clone, Copy)]
 pub enum Function {
-    Narrow(Callback<c_int>),
-    Wide(Callback<Count>),
+    Narrow(Callback<c_int>, usize),
+    Wide(Callback<Count>, usize),
 }
 
 /// What `MPI_Op_create` or its large-count twin is given.
 pub trait Pointer {
-    fn into(self) -> Function;
+    fn with(self, context: usize) -> Function;
 }
 
 impl Pointer for Callback<c_int> {
-    fn into(self) -> Function {
-        Function::Narrow(self)
+    fn with(self, context: usize) -> Function {
+        Function::Narrow(self, context)
     }
 }
 
 impl Pointer for Callback<Count> {
-    fn into(self) -> Function {
-        Function::Wide(self)
+    fn with(self, context: usize) -> Function {
+        Function::Wide(self, context)
     }
 }
 
@@ -63,16 +66,23 @@ impl Bound {
 
     /// `inout = input op inout`, on arrays of `count` elements.
     pub fn call(&self, input: Address, inout: Address, count: usize) {
-        let most = if let Function::Narrow(_) = self.function { c_int::MAX as usize } else { usize::MAX };
+        let most = if let Function::Narrow(..) = self.function { c_int::MAX as usize } else { usize::MAX };
         for done in (0..count).step_by(most) {
             let done_bytes = (done as isize).wrapping_mul(self.datatype.typemap().extent_bytes());
             let (input, inout) = (input.offset(done_bytes), inout.offset(done_bytes));
             let (count, mut handle) = (most.min(count - done), self.datatype.handle());
             // SAFETY: by the caller's contract it is such a function, and both arrays have these elements.
+            // In C's calling convention, a function does not notice one argument more than it takes.
             unsafe {
                 match self.function {
-                    Function::Narrow(function) => function(input, inout, &mut (count as c_int), &mut handle),
-                    Function::Wide(function) => function(input, inout, &mut (count as Count), &mut handle),
+                    Function::Narrow(function, context) => {
+                        let function = transmute::<Callback<c_int>, Called<c_int>>(function);
+                        function(input, inout, &mut (count as c_int), &mut handle, context)
+                    }
+                    Function::Wide(function, context) => {
+                        let function = transmute::<Callback<Count>, Called<Count>>(function);
+                        function(input, inout, &mut (count as Count), &mut handle, context)
+                    }
                 }
             }
         }

@@ -112,16 +112,25 @@ impl Protected {
     /// Whether a second use of `name` is surely for a second array, since the model has done nothing after the first.
     fn is_taken(&self, name: &str, region: &Region) -> bool {
         let is_elsewhere = |(first, _): &(Region, _)| !first.is_empty() && first.span() != region.span();
-        !region.is_empty()
-            && self.restored.get(name).is_some_and(is_elsewhere)
-            && self.restored.values().all(|(region, bytes)| head(region).as_ref() == Some(bytes))
+        !region.is_empty() && self.restored.get(name).is_some_and(is_elsewhere) && !self.has_stepped()
+    }
+
+    fn has_stepped(&self) -> bool {
+        self.restored.values().any(|(region, bytes)| head(region).as_ref() != Some(bytes))
     }
 
     fn put(&mut self, checkpoints: &mut Checkpoints, name: String, place: Place) -> Result {
         let Array { region, element } = place.array(&name)?;
+        super::end_setup(checkpoints)?;
         super::watch::note_thread();
         let is_fixed = matches!(place, Place::Given(_)) && !region.is_empty();
         checkpoints.note_place(&name, is_fixed.then(|| region.span().start));
+        let has_elements = |place: &Place| !matches!(place, Place::Given(array) if array.region.is_empty());
+        if !region.is_empty() && !self.places.get(&name).is_some_and(has_elements) {
+            // A window's memory may be the whole node's.
+            let is_own = || !restores::may_any_hold([region.clone()].into_iter());
+            checkpoints.check_placement(&name, || self.has_stepped() && is_own())?;
+        }
         if self.is_taken(&name, &region) {
             fail!(
                 ERR_ARG,

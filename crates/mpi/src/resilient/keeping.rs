@@ -10,20 +10,22 @@ use crate::error::Result;
 pub const STARTS: [&str; 3] = ["MPI_Init\0", "MPI_Init_", "MPI_Session_init"];
 
 /// Those by which it goes on without a rank. It then needs its own memory and the job's spares, so it must get no keeper.
-const BY_HAND: [&str; 7] = [
+const BY_HAND: [&str; 5] = [
     "MPIX_Comm_shrink",
     "MPIX_Comm_ishrink",
     "MPIX_Comm_rebuild",
-    "MPIX_Comm_agree",
-    "MPIX_Comm_iagree",
     "MPIX_Comm_ack_failed",
     "MPIX_Comm_failure_ack",
 ];
 
+pub fn may_recover_by_hand() -> bool {
+    may_call("libmpi", &[&BY_HAND[..], &["MPIX_Comm_agree", "MPIX_Comm_iagree"]].concat())
+}
+
 /// Whether a program that has yet to begin is to get a keeper at once.
 pub fn wants_keeper() -> bool {
     let is_wanted = || match shoal_keeper::restarts() {
-        Some(_) => may_call("libmpi", &STARTS),
+        Some(_) => may_call("libmpi", &STARTS) || shoal_program::beginning::is_preloaded(),
         None => may_call("libmpi", &["MPIX_Run_resilient"]) && !may_call("libmpi", &BY_HAND),
     };
     shoal_keeper::may_enter_early() && is_wanted()

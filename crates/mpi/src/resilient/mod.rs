@@ -114,12 +114,22 @@ pub(super) fn if_pass_is_free(work: impl FnOnce(&mut Checkpoints<'static>, &Prot
     }
 }
 
+/// A rank that went on would step with the run's files aside.
+pub(super) fn end_setup(checkpoints: &mut Checkpoints) -> Result {
+    let ended = checkpoints.end_setup().map_err(Error::from);
+    ended.and_then(|()| io::restore_pointers(&mut checkpoints.pointers)).map_err(|error| match error {
+        error if error.failure().is_some() => error,
+        error => error.made_fatal("the other ranks wait in their first protect"),
+    })
+}
+
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
         restores::take_accesses(&mut checkpoints.window_use);
         let mut commit = || -> Result {
             let regions = arrays.regions()?;
             check_at_rest()?;
+            checkpoints.pointers = io::pointers();
             if !arrays.is_any_in_a_window() {
                 checkpoints.before_commit(&regions);
             }
@@ -155,6 +165,13 @@ pub fn checkpoint_depend_on(filename: Text) -> Result {
     })
 }
 
+/// For `shoal_checkpoint.py`, which alone knows how NumPy lays out the array that it has just protected. A failure ends the job.
+pub fn note_layout(name: Text, what: Text, value: Text) -> Result {
+    let (name, what, value) = (name.read()?, what.read()?, value.read()?);
+    in_pass(|checkpoints, _| Ok(checkpoints.note_layout(&name, &what, value)?))
+        .or_else(|error| abort::end(&error, ERR_OTHER))
+}
+
 pub fn checkpoint_wait() -> Result {
     wait_by(Checkpoints::wait)
 }
@@ -165,7 +182,7 @@ pub fn checkpoint_sync() -> Result {
 
 /// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
 fn wait_by(wait: fn(&mut Checkpoints<'static>) -> shoal_checkpoint::Result) -> Result {
-    in_pass(|checkpoints, _| match wait(checkpoints) {
+    in_pass(|checkpoints, _| match end_setup(checkpoints).map(|()| wait(checkpoints))? {
         Err(error @ shoal_checkpoint::Error::Final(ErrorKind::Io, _)) => {
             Err(Error::from(error).never_fatal())
         }

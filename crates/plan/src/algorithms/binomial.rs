@@ -72,6 +72,8 @@ fn cost(Problem { layout, call, machine }: &Problem, shape: Shape) -> Cost {
     Cost {
         hops: is_networked * 2 * hops,
         link_bytes,
+        // A rank has about two partners, and those of consecutive ranks share their nodes.
+        peers: (layout.nodes() - 1).min(if layout.is_block() { hops } else { hops + 2 * locals }),
         time_ns: waits_ns + copies_ns + machine.link_ns(link_bytes),
     }
 }

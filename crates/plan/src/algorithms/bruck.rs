@@ -103,6 +103,7 @@ impl Digits {
             let bytes = (self.nodes - self.distances(unit, 0).count()) * bundle_bytes;
             let packing_ns = machine.together_ns(self.leaders, machine.copy_ns(bytes / self.leaders));
             cost.time_ns += packing_ns + machine.round_ns(self.digits(unit).len(), bytes, self.leaders);
+            cost.peers = (cost.peers + 2 * self.digits(unit).len()).min(self.nodes - 1);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
             if self.distances(unit, 1).count() * bundle_bytes > MESSAGE_BYTES {
                 return None;

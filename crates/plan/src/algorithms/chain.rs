@@ -57,7 +57,12 @@ fn cost(problem: &Problem, params: PipelineParams) -> Cost {
     let (stage_ns, steady_ns) =
         (params.stage_ns(problem), params.steady_ns(problem, link_bytes, copied_bytes));
     // One hop counts in full, since the head has to hear from the others.
-    Cost { hops, link_bytes, time_ns: steady_ns + stage_ns + overlapped_ns((hops - 1) * stage_ns) }
+    Cost {
+        hops,
+        link_bytes,
+        peers: hops.min(2),
+        time_ns: steady_ns + stage_ns + overlapped_ns((hops - 1) * stage_ns),
+    }
 }
 
 /// Each visit is one piece, with the same number on every node.

@@ -18,8 +18,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::builder::{PlanBuilder, Ring, copy, cut};
-use crate::limits::{DIRECT_PEERS, MESSAGE_BYTES, UNCREDITED_BYTES};
+use crate::builder::{PlanBuilder, Ring, copy, cut, tag_for};
+use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
 use crate::pattern::{self, Link, Round};
 use crate::portions::{Piece, Runs};
 use crate::{BufferOffset, Candidate, Collective, Cost, Lane, Node, Problem, Space, Step, Strand};
@@ -54,15 +54,6 @@ pub(super) fn candidates(name: &str, problem: &Problem) -> Vec<Candidate> {
     };
     let all = pattern::radix_choices(layout.nodes());
     all.into_iter().filter(|radices| radices[0] <= MOST_RADIX).map(candidate).collect()
-}
-
-/// What to add to the time of an allgather that connects every pair of nodes. Among many nodes, only a user who asks for
-/// it by name then gets it.
-pub(super) fn surcharge_ns(problem: &Problem) -> usize {
-    if problem.layout.nodes() <= DIRECT_PEERS {
-        return 0;
-    }
-    candidates("", problem).iter().map(|candidate| candidate.cost.time_ns).min().unwrap_or(0)
 }
 
 #[derive(Clone)]
@@ -105,7 +96,7 @@ impl Chunks {
         }
         let [hops, link_bytes, time_ns] =
             [each.hops, each.link_bytes, each.time_ns].map(|it| it * self.count);
-        Cost { hops, link_bytes, time_ns }
+        Cost { hops, link_bytes, peers: self.radices.iter().map(|radix| radix - 1).sum(), time_ns }
     }
 }
 
@@ -173,13 +164,13 @@ impl Exchanger {
             for part in &round.parts {
                 if let Some(link) = part.source.filter(is_mine) {
                     let (to, bytes) = self.staged(chunk, &part.nodes);
-                    steps.push(Step::PostReceive { from: rank_of(link), tag: tag(bytes), to, bytes });
+                    steps.push(Step::PostReceive { from: rank_of(link), tag: tag_for(bytes), to, bytes });
                     count += 1;
                 }
             }
             let (from, bytes) = self.staged(chunk, &known);
             for link in round.targets.iter().copied().filter(is_mine) {
-                steps.push(Step::Send { to: rank_of(link), tag: tag(bytes), from, bytes });
+                steps.push(Step::Send { to: rank_of(link), tag: tag_for(bytes), from, bytes });
             }
             steps.extend((count > 0).then_some(Step::AwaitReceive { count }));
             steps.extend([Step::Signal { mark: played }, self.await_played(played)]);
@@ -197,9 +188,4 @@ impl Exchanger {
         }
         steps.push(Step::Signal { mark: chunk + 1 });
     }
-}
-
-/// A short run is in only some chunks. An empty message takes the small lane, and may overtake a full one.
-fn tag(bytes: usize) -> u8 {
-    u8::from(bytes == 0)
 }

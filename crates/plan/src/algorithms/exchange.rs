@@ -14,9 +14,10 @@
 //! Broadcast and reduce ride the same messages, most of them empty, and so learn that everybody has entered.
 //!
 //! Serves all but all-to-all, while each message fits one frame. Costs a hop a round, and `radix - 1` times
-//! the node's knowledge on the link in each. A long allgather goes in [chunks](chunked).
+//! the node's knowledge on the link in each. A long allgather goes in [chunks](chunked), and among hundreds of nodes a long
+//! reduction may go in [pieces].
 
-use super::chunked;
+use super::{chunked, pieces};
 use crate::hierarchical::Hierarchical;
 use crate::{Algorithm, Candidate, Problem, pattern};
 
@@ -28,7 +29,8 @@ impl Algorithm for Exchange {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        let whole = Hierarchical::candidates(self, pattern::exchange, problem);
-        whole.into_iter().chain(chunked::candidates(self.name(), problem)).collect()
+        let whole = |problem: &Problem| Hierarchical::candidates(self, pattern::exchange, problem);
+        let cut = [chunked::candidates(self.name(), problem), pieces::candidates(problem, whole)];
+        whole(problem).into_iter().chain(cut.into_iter().flatten()).collect()
     }
 }

@@ -11,13 +11,17 @@
 //! after round 2   fifths on 0 2 4 1 3      0 hears from 2 and 4; 4, whose fifth straddles the halves, from all
 //! ```
 //!
+//! In a broadcast only the ranges that have the root hold anything, and the others send empty messages. Among hundreds of
+//! nodes, any long reduction or broadcast but a scan goes in [pieces] of this kind.
+//!
 //! Serves two rounds or more and at least an element a node, while all that a node is sent needs no credit. Costs two
 //! hops and `2 (radix - 1)` messages a round, or twice the messages where ranges are uneven, and on the link about
 //! twice the buffer.
 
 use std::ops::Range;
 
-use crate::builder::{PlanBuilder, await_posted, copy, cut_bytes};
+use super::pieces;
+use crate::builder::{PlanBuilder, await_posted, copy, cut_bytes, tag_for};
 use crate::limits::{RING_BYTES, UNCREDITED_BYTES};
 use crate::node_barrier::NodeBarrier;
 use crate::order::{Merger, Operand, Subtree, count_values, values};
@@ -26,7 +30,8 @@ use crate::{
     Algorithm, BufferOffset, Candidate, Collective, Cost, Node, Problem, Rank, Reduction, Space, Step, Strand,
 };
 
-const TAG: u8 = 0;
+/// What a broadcast is like, as far as sizes go.
+const ONE_VALUE: Reduction = Reduction { element_bytes: 1, ordered: false };
 
 pub(super) struct Halving;
 
@@ -36,10 +41,24 @@ impl Algorithm for Halving {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let mut all = self.whole(problem);
+        all.extend(pieces::candidates(problem, |piece| self.whole(piece)));
+        all
+    }
+}
+
+impl Halving {
+    fn whole(&self, problem: &Problem) -> Vec<Candidate> {
         let Problem { layout, call, .. } = problem;
-        let Collective::Allreduce(reduction) = call.collective else { return Vec::new() };
+        let (reduction, inputs) = match call.collective {
+            Collective::Allreduce(reduction) => (reduction, layout.most_locals()),
+            Collective::Broadcast { .. } if pieces::has_too_many_nodes(problem) => (ONE_VALUE, 1),
+            _ => return Vec::new(),
+        };
         let least_bytes = layout.nodes() * reduction.element_bytes;
-        if !(least_bytes..UNCREDITED_BYTES).contains(&call.bytes) || layout.nodes() < 3 {
+        // A piece may be an element shorter than the one that it was chosen for.
+        let spare_bytes = if pieces::has_too_many_nodes(problem) { reduction.element_bytes } else { 0 };
+        if !(least_bytes + spare_bytes..UNCREDITED_BYTES).contains(&call.bytes) || layout.nodes() < 3 {
             return Vec::new();
         }
         // In a round, a node is sent no more than the buffer for each value of a node, with its segment rounded up.
@@ -47,7 +66,7 @@ impl Algorithm for Halving {
         let round_bytes = counts.max().unwrap_or(1) * (call.bytes + least_bytes);
         let fits = |radices: &Vec<usize>| {
             let needs_no_credit = radices.len() * round_bytes + call.bytes <= UNCREDITED_BYTES;
-            radices.len() > 1 && needs_no_credit && layout.most_locals() * call.bytes <= RING_BYTES
+            radices.len() > 1 && needs_no_credit && inputs * call.bytes <= RING_BYTES
         };
         let candidate = |radices: Vec<usize>| {
             let name: Vec<_> = radices.iter().map(usize::to_string).collect();
@@ -76,7 +95,8 @@ fn cost_along(
     radices: &[usize],
 ) -> Cost {
     let (locals, leaders) = (layout.most_locals(), layout.most_locals().min(radices[0]));
-    let ends_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
+    let merges = usize::from(call.collective.reduction().is_some());
+    let ends_ns = machine.together_ns(locals, machine.copy_ns((1 + 2 * merges) * call.bytes));
     let mut cost = Cost { time_ns: ends_ns + 3 * machine.node_barrier_ns(locals - 1), ..Cost::default() };
     for team in Team::around(layout.nodes(), radices, node) {
         let (segments, count) = (team.nodes.len(), team.parts().count());
@@ -91,7 +111,9 @@ fn cost_along(
             cost.time_ns += machine.round_ns(peers, bytes, leaders);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
         }
-        cost.time_ns += machine.together_ns(leaders, machine.copy_ns(3 * most_rows * held_bytes / leaders));
+        cost.peers += peers;
+        cost.time_ns +=
+            merges * machine.together_ns(leaders, machine.copy_ns(3 * most_rows * held_bytes / leaders));
     }
     cost
 }
@@ -174,28 +196,64 @@ impl<'a> Halver<'a> {
             (self.builder.layout.clone(), self.builder.call.bytes, self.builder.locals);
         let teams: Vec<_> = Team::around(layout.nodes(), self.radices, self.builder.node).collect();
         let leaders = self.leaders_on(self.builder.node);
-        let mut holding = self.reduce_within_node();
-        self.node_barrier.hold(locals, leaders, &mut self.steps);
-        for team in teams.iter().rev() {
-            holding = self.scatter(team, &holding);
-            self.node_barrier.hold(leaders, leaders, &mut self.steps);
-        }
-        let result = self.builder.shared(bytes);
-        if self.builder.local == 0 {
-            let whole = 0..layout.size();
-            self.merge(&holding, &holding.segment, &[whole], result + holding.segment.start);
-        }
-        self.node_barrier.hold(1, leaders, &mut self.steps);
+        let result = match self.builder.call.collective {
+            Collective::Broadcast { root } => self.deal_segments(&teams, root),
+            _ => self.reduce_segments(&teams),
+        };
         for (index, team) in teams.iter().enumerate() {
-            self.gather(team, result);
+            // Results go back to the nodes that their values came from.
+            self.trade(team, result, self.partners(team));
             self.node_barrier.hold(
                 leaders,
                 if index + 1 == teams.len() { locals } else { leaders },
                 &mut self.steps,
             );
         }
-        copy(&mut self.steps, result, Space::Output.at(0), bytes);
+        if self.builder.wants_result() {
+            copy(&mut self.steps, result, Space::Output.at(0), bytes);
+        }
         Strand::once(self.steps)
+    }
+
+    /// The first half of an allreduce. Returns the place of the result, of which the leaders then see the node's segment.
+    fn reduce_segments(&mut self, teams: &[Team]) -> BufferOffset {
+        let (locals, leaders) = (self.builder.locals, self.leaders_on(self.builder.node));
+        let mut holding = self.reduce_within_node();
+        self.node_barrier.hold(locals, leaders, &mut self.steps);
+        for team in teams.iter().rev() {
+            holding = self.scatter(team, &holding);
+            self.node_barrier.hold(leaders, leaders, &mut self.steps);
+        }
+        let result = self.builder.shared(self.builder.call.bytes);
+        if self.builder.local == 0 {
+            let whole = 0..self.builder.layout.size();
+            self.merge(&holding, &holding.segment, &[whole], result + holding.segment.start);
+        }
+        self.node_barrier.hold(1, leaders, &mut self.steps);
+        result
+    }
+
+    /// The same for a broadcast.
+    fn deal_segments(&mut self, teams: &[Team], root: Rank) -> BufferOffset {
+        let PlanBuilder { node, rank, locals, .. } = *self.builder;
+        let (home, bytes, leaders) =
+            (self.builder.layout.node_of(root), self.builder.call.bytes, self.leaders_on(node));
+        let result = self.builder.shared(bytes);
+        if rank == root {
+            copy(&mut self.steps, self.builder.input(), result, bytes);
+        }
+        self.node_barrier.hold(locals, leaders, &mut self.steps);
+        for team in teams.iter().rev() {
+            let told_by = |sender: Node, (peer, overlap): (Node, Range<usize>)| {
+                (peer, if team.part_of(sender).1.nodes.contains(&home) { overlap } else { 0..0 })
+            };
+            let [inner, outer] = self.partners(team);
+            let targets = outer.into_iter().map(|target| told_by(node, target)).collect();
+            let sources = inner.into_iter().map(|source| told_by(source.0, source)).collect();
+            self.trade(team, result, [targets, sources]);
+            self.node_barrier.hold(leaders, leaders, &mut self.steps);
+        }
+        result
     }
 
     /// Every rank deposits its input, and reduces a share of all the node's.
@@ -238,7 +296,12 @@ impl<'a> Halver<'a> {
             if peer == node {
                 arrivals.push((from, overlap, own));
             } else {
-                self.steps.push(Step::Send { to: self.leader(team, peer, node), tag: TAG, from, bytes });
+                self.steps.push(Step::Send {
+                    to: self.leader(team, peer, node),
+                    tag: tag_for(bytes),
+                    from,
+                    bytes,
+                });
             }
         }
         for (index, part) in team.parts().enumerate() {
@@ -249,7 +312,7 @@ impl<'a> Halver<'a> {
                 let to = self.builder.scratch(bytes);
                 self.steps.push(Step::PostReceive {
                     from: self.leader(team, peer, node),
-                    tag: TAG,
+                    tag: tag_for(bytes),
                     to,
                     bytes,
                 });
@@ -261,23 +324,32 @@ impl<'a> Halver<'a> {
         new
     }
 
-    /// The allgather: results go back to the nodes that their values came from.
-    fn gather(&mut self, team: &Team, result: BufferOffset) {
+    /// The other nodes that hold some of this one's new segment before `team`'s round, and some of its old one after it.
+    fn partners(&self, team: &Team) -> [Vec<(Node, Range<usize>)>; 2] {
         let node = self.builder.node;
         let (new, old) = (self.segment_of(team, node), self.segment_of(&team.part_of(node).1, node));
-        let targets: Vec<_> = team.parts().flat_map(|part| self.holders(team, &part, &new)).collect();
-        for (peer, overlap) in targets.into_iter().filter(|(peer, _)| *peer != node) {
-            let to = self.leader(team, peer, node);
-            self.steps.push(Step::Send { to, tag: TAG, from: result + overlap.start, bytes: overlap.len() });
+        let inner = team.parts().flat_map(|part| self.holders(team, &part, &new)).collect();
+        [inner, self.holders(team, team, &old)].map(|mut holders| {
+            holders.retain(|(peer, _)| *peer != node);
+            holders
+        })
+    }
+
+    /// Sends some bytes of the result to each target, and receives some from each source.
+    fn trade(
+        &mut self,
+        team: &Team,
+        result: BufferOffset,
+        [targets, sources]: [Vec<(Node, Range<usize>)>; 2],
+    ) {
+        let node = self.builder.node;
+        for (peer, part) in targets {
+            let (to, bytes) = (self.leader(team, peer, node), part.len());
+            self.steps.push(Step::Send { to, tag: tag_for(bytes), from: result + part.start, bytes });
         }
-        for (peer, overlap) in self.holders(team, team, &old).into_iter().filter(|(peer, _)| *peer != node) {
-            let from = self.leader(team, peer, node);
-            self.steps.push(Step::PostReceive {
-                from,
-                tag: TAG,
-                to: result + overlap.start,
-                bytes: overlap.len(),
-            });
+        for (peer, part) in sources {
+            let (from, bytes) = (self.leader(team, peer, node), part.len());
+            self.steps.push(Step::PostReceive { from, tag: tag_for(bytes), to: result + part.start, bytes });
         }
         await_posted(&mut self.steps);
     }

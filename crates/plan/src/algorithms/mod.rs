@@ -9,6 +9,7 @@ mod exchange;
 mod flat;
 mod halving;
 mod owners;
+mod pieces;
 mod reduce_scatter;
 mod ring;
 mod scatter;

@@ -68,7 +68,7 @@ fn cost(Problem { layout, call, machine }: &Problem, portions: &Portions, counts
     let rounds_ns = portions.rounds * machine.chunk_ns(locals);
     let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
     let start_ns = hops * machine.hop_ns + (2 + hops) * machine.node_barrier_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + steady_ns }
+    Cost { hops, link_bytes, peers, time_ns: start_ns + steady_ns }
 }
 
 /// In place, a result never overwrites input that is still wanted: no byte lies further into its node's run than into

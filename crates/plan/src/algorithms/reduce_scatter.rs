@@ -123,7 +123,7 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices, link_shares
         overlapped_ns(hop_ns) + overlapped_ns(last_ns).max(copies_ns / slices.rounds)
     };
     let start_ns = hop_ns + (2 + hops) * machine.node_barrier_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + between_ns }
+    Cost { hops, link_bytes, peers, time_ns: start_ns + steady_ns + between_ns }
 }
 
 fn strands(

@@ -89,6 +89,7 @@ impl Laps {
         Cost {
             hops: self.hops,
             link_bytes,
+            peers: (nodes - 1).min(2),
             time_ns: stage_ns + steady_ns.max(self.batches * self.hops * stage_ns),
         }
     }

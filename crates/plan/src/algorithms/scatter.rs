@@ -69,7 +69,7 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
         + overlapped_ns(machine.fan_out_ns(link_bytes / slices.rounds))
             .max((sockets_ns + copies_ns) / slices.rounds);
     let start_ns = hops.min(1) * machine.hop_ns + (2 + hops) * machine.node_barrier_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
+    Cost { hops, link_bytes, peers, time_ns: start_ns + steady_ns + drain_ns }
 }
 
 struct Scatter {

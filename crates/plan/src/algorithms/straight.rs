@@ -15,7 +15,6 @@
 
 use std::sync::Arc;
 
-use super::chunked;
 use crate::builder::{PlanBuilder, Ring, await_one, copy};
 use crate::hierarchical::Hierarchical;
 use crate::limits::PACKED_SLAB_BYTES;
@@ -49,9 +48,7 @@ impl Algorithm for Straight {
             return Vec::new();
         }
         let portions = Portions::new(problem, machine.slab_bytes().min(PACKED_SLAB_BYTES), 1);
-        let (mut cost, barrier, machine) =
-            (cost(problem, &portions), Hierarchical::barrier(problem), *machine);
-        cost.time_ns += chunked::surcharge_ns(problem);
+        let (cost, barrier, machine) = (cost(problem, &portions), Hierarchical::barrier(problem), *machine);
         let build = move |builder: &mut PlanBuilder| {
             let staging = Staging::new(builder, portions.clone(), &machine);
             let mut strands = match builder.call.collective {
@@ -84,7 +81,8 @@ fn cost(Problem { layout, call, machine }: &Problem, portions: &Portions) -> Cos
         machine.socket_ns(messages + barrier_messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(copiers, machine.copy_ns(whole_bytes + portions.part_bytes));
     let start_ns = hops * machine.hop_ns + (3 + 2 * hops) * machine.node_barrier_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + machine.link_ns(link_bytes).max(sockets_ns + copies_ns) }
+    let time_ns = start_ns + machine.link_ns(link_bytes).max(sockets_ns + copies_ns);
+    Cost { hops, link_bytes, peers: if call.collective.root().is_some() { hops } else { peers }, time_ns }
 }
 
 /// Appends the steps of one round of a strand.

@@ -23,7 +23,6 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use super::chunked;
 use crate::builder::{PlanBuilder, Ring, await_one, copy, cut, cut_bytes};
 use crate::limits::{
     DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES, ZERO_COPY_BYTES,
@@ -89,7 +88,6 @@ impl Algorithm for Streamed {
         let variants = |shape: Shape| {
             shape.local_variants(problem).map(move |(copies, local_ns)| {
                 let mut cost = plain.cost(problem, local_ns);
-                cost.time_ns += chunked::surcharge_ns(problem);
                 if shape.is_banded {
                     // Where bands suit, the link is the limit with or without them. They win by what they spare the steps.
                     cost.time_ns = if suits_bands(problem) { cost.time_ns - 1 } else { 2 * cost.time_ns };
@@ -271,7 +269,7 @@ impl Shape {
         // Beyond the cache, packing and unpacking compete for memory with the sockets, and no longer hide behind the link.
         let cold_bytes = if self.addressed { copied_bytes.saturating_sub(CORE_CACHE_BYTES) } else { 0 };
         let cold_ns = machine.together_ns(locals, machine.copy_ns(cold_bytes));
-        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns + cold_ns }
+        Cost { hops, link_bytes, peers, time_ns: start_ns + overlap_ns + cold_ns }
     }
 }
 

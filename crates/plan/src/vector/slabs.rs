@@ -6,7 +6,6 @@ use super::Shape;
 use super::count_table::Run;
 use crate::builder::{cut, stride};
 
-#[derive(Clone)]
 pub(super) struct Slab {
     pub run: usize,
     /// Its number among the messages of its run.
@@ -20,7 +19,14 @@ pub(super) enum Slabs {
     /// Only one run is longer than its head. It may have tens of thousands of slabs, as the copies of a checkpoint do, and
     /// each rank of the node would hold the table.
     OfOneRun(Cuts),
-    Table(Vec<Slab>),
+    Table(Vec<Cuts>, Box<[Entry]>),
+}
+
+/// A slab in a table: which of the cuts it is of, and its number there.
+pub(super) struct Entry {
+    cuts: u32,
+    number: u32,
+    sum_bytes: usize,
 }
 
 /// How what follows the head of a run is cut.
@@ -54,28 +60,46 @@ impl Slabs {
         if let [only] = all[..] {
             return Self::OfOneRun(only);
         }
-        let with_dues =
-            |it: Cuts| (0..it.count).map(move |number| ((number << 32) / it.count, it.slab(number)));
-        let mut slabs: Vec<_> = all.into_iter().flat_map(with_dues).collect();
-        slabs.sort_by_key(|&(due, _)| due);
-        let with_sum = |sum_bytes: &mut usize, (_, slab): (usize, Slab)| {
-            *sum_bytes += slab.part.len();
-            Some(Slab { sum_bytes: *sum_bytes, ..slab })
-        };
-        Self::Table(slabs.into_iter().scan(0, with_sum).collect())
+        Self::table(all)
+    }
+
+    fn table(all: Vec<Cuts>) -> Self {
+        let mut entries = Vec::with_capacity(all.iter().map(|it| it.count).sum());
+        for (cuts, &Cuts { count, .. }) in (0..).zip(&all) {
+            // Until they are sorted, entries have their dues in place of their sums.
+            let entry = |number| Entry { cuts, number: number as u32, sum_bytes: (number << 32) / count };
+            entries.extend((0..count).map(entry));
+        }
+        entries.sort_unstable_by_key(|entry| (entry.sum_bytes, entry.cuts));
+        let mut sum_bytes = 0;
+        for entry in &mut entries {
+            sum_bytes += all[entry.cuts as usize].slab(entry.number as usize).part.len();
+            entry.sum_bytes = sum_bytes;
+        }
+        Self::Table(all, entries.into())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::OfOneRun(_) => 0,
+            Self::Table(all, entries) => size_of_val(&all[..]) + size_of_val(&entries[..]),
+        }
     }
 
     pub fn len(&self) -> usize {
         match self {
             Self::OfOneRun(cuts) => cuts.count,
-            Self::Table(slabs) => slabs.len(),
+            Self::Table(_, entries) => entries.len(),
         }
     }
 
     pub fn at(&self, slab_index: usize) -> Slab {
         match self {
             Self::OfOneRun(cuts) => cuts.slab(slab_index),
-            Self::Table(slabs) => slabs[slab_index].clone(),
+            Self::Table(all, entries) => {
+                let Entry { cuts, number, sum_bytes } = entries[slab_index];
+                Slab { sum_bytes, ..all[cuts as usize].slab(number as usize) }
+            }
         }
     }
 
@@ -83,7 +107,7 @@ impl Slabs {
     pub fn most_bytes(&self) -> usize {
         match self {
             Self::OfOneRun(cuts) => cuts.slab(0).part.len(),
-            Self::Table(slabs) => slabs.iter().map(|slab| slab.part.len()).max().unwrap_or(1),
+            Self::Table(all, _) => all.iter().map(|cuts| cuts.slab(0).part.len()).max().unwrap_or(1),
         }
     }
 
@@ -95,7 +119,7 @@ impl Slabs {
                 let (each, longer) = (rest_bytes / count, rest_bytes % count);
                 (bytes / (each + 1)).max(bytes.saturating_sub(longer) / each).min(count)
             }
-            Self::Table(ref slabs) => slabs.partition_point(|slab| slab.sum_bytes <= bytes),
+            Self::Table(_, ref entries) => entries.partition_point(|entry| entry.sum_bytes <= bytes),
         }
     }
 }
@@ -107,9 +131,11 @@ mod tests {
     #[test]
     fn the_slabs_of_one_run_cover_it_and_are_found_by_their_sums() {
         for (rest_bytes, count) in (1..60).flat_map(|bytes| (1..=bytes).map(move |count| (bytes, count))) {
-            let slabs =
-                Slabs::OfOneRun(Cuts { run: 0, head_bytes: 7, rest_bytes, count, stride: stride(count) });
-            let table = Slabs::Table((0..count).map(|slab_index| slabs.at(slab_index)).collect());
+            let cuts = Cuts { run: 0, head_bytes: 7, rest_bytes, count, stride: stride(count) };
+            let slabs = Slabs::OfOneRun(cuts);
+            let entry =
+                |number| Entry { cuts: 0, number: number as u32, sum_bytes: slabs.at(number).sum_bytes };
+            let table = Slabs::Table(vec![cuts], (0..count).map(entry).collect());
             let mut covered: Vec<_> = (0..count).flat_map(|slab_index| slabs.at(slab_index).part).collect();
             covered.sort_unstable();
             assert!(covered.into_iter().eq(7..7 + rest_bytes));

@@ -47,11 +47,11 @@ pub(super) fn strands(
 ) -> [Strand; STRANDS] {
     let [out, back] = [outgoing, incoming].map(|runs| Arc::new(Way::new(builder, shape, runs)));
     [
-        out.handling(Way::pack),
+        out.handling(Way::pack).holding(out.table_bytes()),
         out.hold.apply(out.leading(Way::send)),
         back.leading(Way::receive),
         back.leading(Way::grant).posting_for(RECEIVE),
-        back.handling(Way::unpack),
+        back.handling(Way::unpack).holding(back.table_bytes()),
     ]
 }
 
@@ -79,6 +79,11 @@ impl Way {
         way.handled = indices.clone().filter(|&it| has_bytes(way.slabs.at(it as usize))).collect();
         way.led = indices.filter(|&it| way.leader(it as usize) == builder.local).collect();
         way
+    }
+
+    /// The memory that grows with the number of slabs.
+    fn table_bytes(&self) -> usize {
+        self.slabs.heap_bytes() + size_of_val(&*self.handled) + size_of_val(&*self.led)
     }
 
     fn leading(self: &Arc<Self>, write: Write) -> Strand {

@@ -44,6 +44,8 @@ pub enum Action {
     Lost(Loss, Vec<Range<usize>>),
     /// [`Status::IgnoredRequest`](super::Status::IgnoredRequest).
     IgnoredRequest,
+    /// [`Status::Saving`](super::Status::Saving).
+    Saving,
     /// [`Status::Ending`](super::Status::Ending).
     Ending(u8),
     /// Send [`Server::receipt`] once all that the rank has printed has been written. It is Shoal's own addition to PMI-1.
@@ -149,6 +151,7 @@ impl Server {
             }
             "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
             "ignored" => return Some(Action::IgnoredRequest),
+            "saving" => return Some(Action::Saving),
             "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {

@@ -33,6 +33,8 @@ pub enum Status<'a> {
     Lost(Loss, &'a [usize]),
     /// It is an idle spare, and has ignored a request to end, since the working ranks handle that.
     IgnoredRequest,
+    /// It is a keeper, and is writing a checkpoint to disk. It says so again and again until it has done.
+    Saving,
     /// It is ending with this status, which a wrapper may hide.
     Ending(u8),
     /// As PMI's request of that name, for a launcher that does not serve PMI itself.
@@ -97,6 +99,7 @@ impl StatusChannel {
             Status::Lost(Loss::LeftOut, processes) => self.list("left_out", processes),
             Status::Lost(Loss::Recovered, processes) => self.list("outlived", processes),
             Status::IgnoredRequest => self.0.notify("ignored"),
+            Status::Saving => self.0.notify("saving"),
             Status::Ending(status) => self.0.notify(&format!("ending status={status}")),
             Status::Abort(code) => crate::Bootstrap::abort(&mut self.0, code),
             Status::Finalize => self.0.notify("finalize"),

@@ -108,7 +108,8 @@ pub fn halt_others() -> Descriptors {
 }
 
 extern "C" fn on_request(_: c_int, info: &libc::siginfo_t) {
-    if crate::quarantine::obey(info) {
+    shoal_os::gate::allow_system_calls();
+    if crate::quarantine::obey(info) || shoal_os::gate::is_own_signal(info) {
         return;
     }
     signals::die_if_overdue();

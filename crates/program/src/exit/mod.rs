@@ -48,7 +48,7 @@ pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub use self::appeal::{has_appeal, is_outlived, with_appeals};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::broken_pipe::watch_broken_pipes;
-pub use self::call_site::{call_site, last_call_site};
+pub use self::call_site::{CallPath, call_path, call_site, last_call_site};
 pub(crate) use self::cpp::parse_mapping;
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, forget_output, save_output};

@@ -8,7 +8,7 @@ use std::ffi::c_void;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
 use std::time::{Duration, Instant};
 use std::{fs, io, mem, ptr, thread};
 
@@ -33,6 +33,8 @@ pub struct Guarded {
 #[derive(Default)]
 struct Question {
     guarded: Vec<Guarded>,
+    /// Shoal's own code. A thread that sleeps there may be held, unless the flush of a parallel file may need it to wake.
+    own: Option<Range<usize>>,
     /// The C library, the loader and the allocator, whose locks the commit needs.
     locking: Vec<Range<usize>>,
     /// OpenMP's runtime, in which a thread waits by spinning.
@@ -57,6 +59,9 @@ static ASKED: AtomicI32 = AtomicI32::new(0);
 static ANSWER: AtomicU32 = AtomicU32::new(NONE);
 /// The threads are held until it changes.
 static ROUND: AtomicU32 = AtomicU32::new(0);
+
+/// The program has opened a file by MPI for reading and writing, as parallel libraries do.
+pub(super) static HAS_PARALLEL_OUTPUT: AtomicBool = AtomicBool::new(false);
 
 const NONE: u32 = 0;
 const OUTSIDE: u32 = 1;
@@ -172,7 +177,7 @@ impl Question {
             if object.is_named("ld-") || object.function(c"malloc").is_some() {
                 question.locking.push(object.span());
             } else if object.is_named("libmpi_abi.") {
-                question.guarded.push(Guarded { object: object.span(), is_mixed: false });
+                question.own = Some(object.span());
             } else if object.is_named("libfabric.") {
                 question.fabric = Some(object.span());
             } else if ["libgomp", "libomp", "libiomp"].iter().any(|name| object.is_named(name)) {
@@ -188,7 +193,10 @@ impl Question {
         const STARTING_FRAMES: usize = 3;
         let is_in = |objects: &[Range<usize>], address| objects.iter().any(|it| it.contains(&address));
         let (mut frames, mut locking_frames, mut first) = (0, 0, 0);
-        let (mut is_inside, mut is_in_fabric, mut innermost_mixed) = (false, false, None);
+        let (mut is_inside, mut is_in_fabric, mut is_in_own, mut innermost_mixed) =
+            (false, false, false, None);
+        // The innermost of Shoal's frames may only be those that [repeat a wait](crate::waits) of the program's.
+        let (mut is_wait_ahead, mut was_in_wait) = (shoal_os::gate::is_waiting(), false);
         walk(&mut |frame| {
             if frames == 0 && !frame.is_interrupted {
                 return;
@@ -198,6 +206,10 @@ impl Question {
             }
             locking_frames += usize::from(locking_frames == frames && is_in(&self.locking, frame.address));
             is_in_fabric |= is_in(self.fabric.as_slice(), frame.address);
+            let is_own = is_in(self.own.as_slice(), frame.address);
+            is_wait_ahead &= is_own || !was_in_wait;
+            was_in_wait = is_own && is_wait_ahead;
+            is_in_own |= is_own && !is_wait_ahead;
             match self.guarded.iter().find(|it| it.object.contains(&frame.address)) {
                 Some(guarded) if guarded.is_mixed => _ = innermost_mixed.get_or_insert(frames),
                 Some(_) => is_inside = true,
@@ -212,6 +224,7 @@ impl Question {
             locking_frames == 0 || sleep.is_some() || locking_frames == 1 && follows_a_call(first);
         is_inside |=
             !is_waiting && innermost_mixed.is_some_and(|it| it == 0 || it + STARTING_FRAMES < frames);
+        is_inside |= is_in_own && (!is_waiting || HAS_PARALLEL_OUTPUT.load(SeqCst));
         (frames > 0 && has_no_lock && !is_inside, is_in_fabric && !is_inside)
     }
 }

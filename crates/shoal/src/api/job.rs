@@ -31,6 +31,7 @@ pub fn init() -> Result<Job> {
         ));
     }
     let (raw, world, _alone) = raw::Job::join()?;
+    raw.expect_revocations(true);
     Ok(Job { raw, world: world.into() })
 }
 

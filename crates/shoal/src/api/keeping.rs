@@ -44,6 +44,12 @@ impl<'job> Communicator<'job> {
         self.job.runtime.with(|engine| engine.finish_as(self.raw.comm, former.map(|it| it.raw.comm)));
     }
 
+    /// Begins an agreement that nobody waits for, so that members that stay silent are left out of the job and lose their votes.
+    /// Every member calls it or ends.
+    pub fn leave_out_the_silent(&self) {
+        self.job.discard(self.raw.start_on_own_memory(raw::Action::Agree { flags: 0 }));
+    }
+
     /// Ends this process alone, with status 0. That is no failure, but no member may be waiting for it.
     pub fn retire(&self) -> ! {
         self.job.runtime.retire()

@@ -16,7 +16,7 @@ use crate::diagnose::crash_report::{Collector, Plea};
 use crate::diagnose::recorder::Slot;
 use crate::diagnose::status;
 
-/// How often a process looks for its agent's reply.
+/// How soon a process looks for its agent's reply. Later it looks more rarely, since the agent may be waiting for its core.
 const LOOK_TIME: Duration = Duration::from_millis(2);
 
 /// A message from a process to its agent.
@@ -75,7 +75,7 @@ pub fn ask<T>(
     let start = Instant::now();
     queues.send(&encode(request));
     while start.elapsed() < timeout {
-        thread::sleep(LOOK_TIME);
+        thread::sleep(LOOK_TIME.max(start.elapsed() / 2));
         if let Some(reply) = deliveries(queues).filter_map(&accept).last() {
             return Some(reply);
         }

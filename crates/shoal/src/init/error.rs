@@ -36,6 +36,8 @@ pub enum StartupError {
         "the program has set SHOAL_SPARES after its keeper had started the job; set it before the program starts"
     )]
     LateSpares,
+    #[error("the program has set {0} after its keeper had started the job; set it before the program starts")]
+    LateSetting(&'static str),
     #[error(
         "{name} is `{first}` on rank 0, but `{own}` on rank {rank} on node {node}; give every process the same"
     )]

@@ -44,6 +44,7 @@ mod terms;
 mod ticket;
 mod transport;
 mod udp_check;
+pub mod variables;
 
 use std::fs::File;
 use std::io;

@@ -18,11 +18,11 @@ use shoal_pmi::Bootstrap;
 use shoal_program::own_libraries;
 use shoal_wire::{Process, hash};
 
-use super::StartupError;
 use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
 use super::scripts::read_scripts;
 use super::settings::Settings;
+use super::{StartupError, variables};
 
 /// A hash of a process's code, of its name and arguments, of its launcher's number for the program, and of its role.
 /// Unless that is given it is the working directory, since the same command may read other input elsewhere.
@@ -32,6 +32,8 @@ pub struct Fingerprint {
     pub by_path: u64,
     /// With its inode, which outlasts a renaming.
     pub by_inode: u64,
+    /// Of its [variables]. It is 0 if it has a role, or is a keeper, which hands them on to a spare.
+    pub variables: u64,
 }
 
 static LIBRARIES: LazyLock<u64> = LazyLock::new(|| hash(own_libraries::hashes()));
@@ -53,6 +55,7 @@ pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<Finge
     Ok(Fingerprint {
         by_path: hash((program, role.ok_or(&path))),
         by_inode: hash((program, role.ok_or(inode.ok_or(&path)))),
+        variables: if role.is_some() || crate::link::is_keeper() { 0 } else { variables::hash() },
     })
 }
 
@@ -80,7 +83,11 @@ pub fn unlike_last(records: &[Record]) -> Vec<Range<Process>> {
     if records.iter().flat_map(Record::programs).all(|(_, program)| program.is_none()) {
         return Vec::new();
     }
-    let mut programs: Vec<_> = records.iter().flat_map(Record::programs).collect();
+    let mut programs: Vec<_> = records
+        .iter()
+        .flat_map(Record::fingerprints)
+        .map(|(process, it)| (process, it.map(|it| (it.by_path, it.variables))))
+        .collect();
     programs.sort_unstable();
     let last = programs.last().and_then(|&(_, program)| program);
     let runs = programs.chunk_by(|one, next| (one.1 == last) == (next.1 == last));

@@ -24,6 +24,8 @@ pub struct Settings {
     pub algorithm: Option<String>,
     /// `SHOAL_BEFORE_RESTART`
     pub before_restart: Option<String>,
+    /// Since 1970.
+    pub job_start: Option<Duration>,
     /// `SHOAL_CHECKPOINT_DIR`
     pub checkpoint_directory: Option<PathBuf>,
     /// `SHOAL_CHECKPOINT_INTERVAL`
@@ -36,9 +38,9 @@ pub struct Settings {
     pub emulation: Option<RawFd>,
     /// `SHOAL_EXCUSED`
     pub excused: Option<PathBuf>,
-    /// `SHOAL_GATE`. It keeps a rank that recovers by hand from writing after it was left out. It is off since a rank that is cut off
-    /// is owed its error, and one that is held gets none. Turn it on if survivors take over a lost rank's files. See journal/gate.md.
-    pub gate: bool,
+    /// `SHOAL_GATE`. It keeps a rank that recovers by hand from writing after it was left out. Unless it is set, the binding decides.
+    /// Turn it off only if survivors take over no file of a lost rank's, to save 3.5 s of a recovery from silence. See journal/gate.md.
+    pub gate: Option<bool>,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
     /// `SHOAL_HOST_VARIABLES`
@@ -279,9 +281,9 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_GATE",
         takes: "on or off",
-        default: "off",
-        about: "For a program that recovers by hand: a rank that is out of touch with the job is held, and ends if it is left out. An agree, shrink or rebuild then returns only when no such rank can write. The resilient loop and `SHOAL_RESTARTS` always do this. Start-up fails unless every process has the same.",
-        apply: |settings, text| switch(text).map(|on| settings.gate = on),
+        default: "on in an MPI program that has the calls of a recovery by hand",
+        about: "Whether a rank that is out of touch with the job is held outside its calls, until one has given it an error. An agree, shrink or rebuild then returns only when no such rank can write unwarned. A rank under a keeper is always held. Start-up fails unless every process has the same.",
+        apply: |settings, text| switch(text).map(|on| settings.gate = Some(on)),
     },
     Setting {
         name: "SHOAL_HANDOVER",
@@ -296,7 +298,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_HOST_VARIABLES",
         takes: "a list of names such as SCRATCH,SITE_*",
         default: "those of launchers, `HOST`, `NODE`, `TMPDIR` and their like",
-        about: "More variables that describe a host. A spare under a keeper keeps its own, and gets all others from the lost rank.",
+        about: "More variables that describe a host. A spare keeps its own. Under a keeper it gets all others from the lost rank, and otherwise it must have the same.",
         apply: |settings, text| {
             settings.host_variables = text.split(',').map(String::from).collect();
             let is_name =
@@ -307,9 +309,12 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_JOB_START",
         takes: "seconds since 1970",
-        default: "unknown",
-        about: "Set for the command of `SHOAL_BEFORE_RESTART`, so that it can tell this job's restart files from older ones.",
-        apply: |_, _| Some(()),
+        default: "when the ranks started",
+        about: "Given to the command of `SHOAL_BEFORE_RESTART`, so that it can tell this job's restart files from older ones. job.sbatch sets it, so that it outlasts a requeue.",
+        apply: |settings, text| {
+            settings.job_start = Some(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
+            Some(())
+        },
     },
     Setting {
         name: "SHOAL_JOIN",
@@ -389,8 +394,8 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_REPLACE_SLOW_NODES",
         takes: "on or off",
-        default: "on",
-        about: "Whether the resilient loop moves the ranks of a node that has turned slow to spares, or only warns. Rank 0's holds for all.",
+        default: "off",
+        about: "Whether the resilient loop starts the model again to move the ranks of a node that has turned slow to spares, or only names the node. Rank 0's holds for all.",
         apply: |settings, text| switch(text).map(|on| settings.replaces_slow_nodes = on),
     },
     Setting {
@@ -411,14 +416,14 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_RESUME",
         takes: "on, off, own or finished",
         default: "off",
-        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`. `finished` is like `on`, but also goes on from the last checkpoint of a job that finished.",
+        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`. `finished` is like `on`, but also goes on from the last checkpoint of a job that finished, which `on` refuses. All but `off` need the directory.",
         apply: |settings, text| Resume::parse(text).map(|resume| settings.resume = resume),
     },
     Setting {
         name: "SHOAL_ROLE",
         takes: "a name of up to 255 bytes",
-        default: "the working directory",
-        about: "What a spare must share with the rank that it replaces, beside the program and its arguments. Set it if ranks differ by their variables, or if ranks that are alike run in different directories.",
+        default: "the working directory, and without a keeper the variables too",
+        about: "What a spare must share with the rank that it replaces, beside the program and its arguments. Set it if ranks that are alike run in different directories, or have different variables.",
         apply: |settings, text| name(text).map(|name| settings.role = Some(name)),
     },
     Setting {
@@ -492,13 +497,14 @@ impl Default for Settings {
             addresses: Vec::new(),
             algorithm: None,
             before_restart: None,
+            job_start: None,
             checkpoint_directory: None,
             checkpoint_interval: Duration::from_secs(10 * 60),
             compression: true,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
             excused: None,
-            gate: false,
+            gate: None,
             handover: None,
             host_variables: Vec::new(),
             join: Join::Off,
@@ -511,7 +517,7 @@ impl Default for Settings {
             program: None,
             proving: Proving::On,
             rack: None,
-            replaces_slow_nodes: true,
+            replaces_slow_nodes: false,
             report: None,
             restarts: 0,
             resume: Resume::Off,

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::{env, fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
-use shoal_os::process::lineage;
+use shoal_os::process::{lineage, name};
 
 use super::limits::FAILURE_GRACE;
 use super::{node_monitor, outlet};
@@ -136,10 +136,6 @@ fn is_incidental(task: &str, daemon: &str) -> bool {
     name(daemon) == "slurmstepd" && env::var_os("SLURM_STEP_ID").is_none()
         || fs::read_link(format!("/proc/{task}/fd/0")).is_ok_and(|input| input.starts_with("/dev/pts"))
         || wrappers.any(|process| node_monitor::has_library(&process))
-}
-
-fn name(process: &str) -> String {
-    fs::read_to_string(format!("/proc/{process}/comm")).unwrap_or_default().trim().into()
 }
 
 fn is_piped_within(task: &str) -> bool {

@@ -27,7 +27,7 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
         ("SHOAL_ALGORITHM", settings.algorithm.clone().unwrap_or("unset".into())),
         ("SHOAL_BEFORE_RESTART", is_set(&settings.before_restart)),
         ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
-        ("SHOAL_GATE", if settings.gate { "on" } else { "off" }.into()),
+        ("SHOAL_GATE", settings.gate.map_or("unset", |is_on| if is_on { "on" } else { "off" }).into()),
         ("SHOAL_JOIN_DIR", is_set(&settings.join_directory)),
         ("SHOAL_RESTARTS", settings.restarts.to_string()),
         ("SHOAL_SPARES", settings.spares.to_string()),

@@ -258,8 +258,17 @@ impl Ticket {
         let mut alike: Vec<_> =
             self.records.iter().flat_map(Record::fingerprints).filter_map(|it| it.1).collect();
         alike.retain(|it| Some(it.by_path) == program);
+        // Another launch has another login's variables. So they count only in a job whose own processes differ by theirs.
+        let variables = self
+            .records
+            .iter()
+            .flat_map(Record::fingerprints)
+            .max_by_key(|it| it.0)
+            .and_then(|it| Some(it.1?.variables));
+        let are_uniform = alike.iter().all(|it| Some(it.variables) == variables);
         let fits = |own: Fingerprint| {
             alike.iter().any(|it| it.by_path == own.by_path || it.by_inode == own.by_inode)
+                && (are_uniform || Some(own.variables) == variables)
         };
         if !settings.timeouts {
             Err("it holds no votes, since SHOAL_TIMEOUTS is off".into())
@@ -271,7 +280,7 @@ impl Ticket {
                 own.interfaces.len()
             ))
         } else if !own.fingerprints().all(|(_, own)| own.is_some_and(fits)) {
-            Err("its spares run another program or other libraries, have other arguments, or have another working directory or SHOAL_ROLE".into())
+            Err("its spares run another program or other libraries, have other arguments or variables, or have another working directory or SHOAL_ROLE".into())
         } else if own.fetching == Fetching::Off
             && own.residents.len() > 1
             && Fetching::is_planned(&self.records)

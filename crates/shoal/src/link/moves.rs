@@ -70,6 +70,11 @@ pub(crate) fn spares_of(engine: &RealEngine) -> Spares {
     nodes.map(|node| (config.node_names[config.nodes.at(node[0])].to_string(), node.len())).collect()
 }
 
+/// Why the keeper could not give a new pass its standard input, if this rank stays or `is_leaving`.
+pub fn objection(is_leaving: bool) -> Option<String> {
+    ask(&Request::Objection { is_leaving }, None).ok()?.0
+}
+
 /// All ranks call it, before any asks to start again.
 pub fn plan(plan: Plan) {
     tell(&Request::PlanMove(plan));

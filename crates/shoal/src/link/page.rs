@@ -37,6 +37,14 @@ pub enum Word {
     OwnUnreadInput = 56,
     /// Rank 0's [`OwnUnreadInput`](Self::OwnUnreadInput) at the last commit, which outlives that rank here.
     CommittedUnreadInput = 64,
+    /// Until when the keeper's timeouts are suspended, in milliseconds of the monotonic clock.
+    SuspendedUntil = 72,
+    /// The latest model's process number, for the keeper's [warden](shoal_os::warden). 0 while what it has started is to be left alone.
+    Model = 80,
+    /// What [`Commits`](Self::Commits) was when the model last asked for a sync that had no directory. 0 if it never has.
+    CommitsAtVainSync = 88,
+    /// See [`note_repeated_commit`](super::note_repeated_commit).
+    RepeatedCommit = 96,
 }
 
 /// The model ends because another rank has aborted.
@@ -59,12 +67,14 @@ pub struct Welcome {
     pub is_restartable: bool,
     /// Whether it stays so until it has finalized.
     pub has_restarts: bool,
-    /// Whether the program had begun when its keeper became one.
+    /// Whether the program had started MPI when its keeper became one.
     pub has_late_keeper: bool,
     /// `SHOAL_SPARES`, as the keeper has found it.
     pub spares: usize,
     /// What it has from the keepers' job.
     pub site: Site,
+    /// Whether any of the program had run when its keeper became one, and so may have given that its settings.
+    pub had_begun: bool,
 }
 
 /// What the keepers have settled in their own start-up, for all passes.

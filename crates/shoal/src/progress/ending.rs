@@ -118,6 +118,11 @@ pub fn tell_of_keeping() {
     tell(Status::Keeping);
 }
 
+/// For a keeper that waits for the disk. A launcher of Shoal's does not kill it while it keeps saying so.
+pub fn tell_of_saving() {
+    tell(Status::Saving);
+}
+
 /// For a keeper whose model has started. The times of injected faults count from the first such word.
 pub fn tell_of_models_start() {
     tell(Status::Started);
@@ -362,6 +367,7 @@ fn list_excused(excused: &[Process], launched: usize) {
 /// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
 pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
+    shoal_os::warden::kill_stopped();
     shoal_os::private_socket::remove_files();
     if MEMBER.get().is_some_and(|member| member.status_channel.is_some()) {
         exit::watch_broken_pipes(on_broken_pipe);
@@ -384,6 +390,7 @@ pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
 pub fn leave(status: i32) -> ! {
     let status = if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { status };
     exit::begin(status);
+    shoal_os::warden::kill_stopped();
     exit::save_output();
     wait_until_read();
     if HAS_FOREIGN_LAUNCHER.load(Relaxed) {

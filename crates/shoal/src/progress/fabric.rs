@@ -688,8 +688,8 @@ impl Transport<Region> for RealFabric {
         self.network.forget_bundle(call);
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.network.note_received(peer, picks);
+    fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool) {
+        self.network.note_received(peer, lane, picks);
     }
 
     #[inline]
@@ -711,7 +711,7 @@ impl LinkHealth for RealFabric {
         self.network.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.network.longest_stall()
     }
 }
@@ -733,10 +733,12 @@ impl Control for RealFabric {
         self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
     }
 
-    /// A file's nonblocking calls are made by a thread of the library's.
+    fn is_program_thread(&self) -> bool {
+        shoal_os::process::is_program_thread()
+    }
+
     fn is_sole_caller(&self) -> bool {
         let has_no_threads = || shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1);
-        !shoal_os::process::is_library_thread(rustix::thread::gettid().as_raw_pid())
-            && (self.is_serialized || has_no_threads())
+        self.is_program_thread() && (self.is_serialized || has_no_threads())
     }
 }

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use shoal_agent::LEASE_TERM;
 use shoal_os::gate::{self, Lapse};
+use shoal_os::warden;
 use shoal_wire::limits::{HEARTBEAT_PERIOD, LEASE};
 
 use super::limits::KEEPERS_GRACE;
-use super::{Runtime, ending};
+use super::{RealEngine, Runtime, ending};
 use crate::init::settings::Settings;
 use crate::link;
+use crate::link::page::{Word, word};
 
 // A lease reaches the timers in time, even if the agent has to be taken over on the way.
 const _: () = assert!(
@@ -29,6 +31,12 @@ fn explain(cause: io::Error) -> io::Error {
     io::Error::new(cause.kind(), text)
 }
 
+fn install(lets_calls_pass: bool, patience: Duration, give_up: fn(Lapse)) -> io::Result<()> {
+    gate::install(link::lease(), lets_calls_pass, patience, give_up).map_err(explain)?;
+    shoal_program::waits::outlast_the_gate();
+    Ok(())
+}
+
 /// From now on a kept model runs only under its keeper's lease. If that stays away, a keeper in a vote gives up first.
 pub fn follow_keepers_lease() -> io::Result<()> {
     if link::is_kept() && !FOLLOWS_KEEPERS_LEASE.load(SeqCst) {
@@ -38,7 +46,7 @@ pub fn follow_keepers_lease() -> io::Result<()> {
                 ending::leave_at_gate(lapse)
             }
         };
-        gate::install(link::lease(), patience, give_up).map_err(explain)?;
+        install(false, patience, give_up)?;
         FOLLOWS_KEEPERS_LEASE.store(true, SeqCst);
     }
     Ok(())
@@ -47,13 +55,24 @@ pub fn follow_keepers_lease() -> io::Result<()> {
 impl Runtime {
     /// See [`Communicator::lend_lease`](crate::Communicator::lend_lease).
     pub(crate) fn lend_lease(&self) {
-        self.with(|engine| engine.fabric().heartbeat().publish_lease(link::lease()));
+        self.with(|engine| {
+            let heartbeat = engine.fabric().heartbeat();
+            heartbeat.publish_lease(link::lease());
+            heartbeat.publish_suspension(word(Word::SuspendedUntil));
+        });
         self.stop_following_own_lease();
     }
 
-    /// For `SHOAL_GATE`. From now on the process runs only under its own lease, and ends if that stays away for `patience`.
+    /// From now on a kept model's timeouts are suspended whenever its keeper's are.
+    pub(crate) fn follow_keepers_suspension(&self) {
+        if link::is_kept() {
+            self.with(|engine| engine.fabric().heartbeat().follow_suspension(word(Word::SuspendedUntil)));
+        }
+    }
+
+    /// For a recovery by hand. From now on the process runs unwarned only under its own lease, and ends if it is held for `patience`.
     pub(crate) fn follow_own_lease(&self, patience: Duration) -> io::Result<()> {
-        if link::is_kept() || link::is_keeper() {
+        if link::is_kept() || link::is_keeper() || FOLLOWS_OWN_LEASE.swap(true, SeqCst) {
             return Ok(());
         }
         self.with(|engine| {
@@ -61,16 +80,21 @@ impl Runtime {
             heartbeat.publish_lease(link::lease());
             heartbeat.have_agent_await_leases();
         });
-        FOLLOWS_OWN_LEASE.store(true, SeqCst);
-        gate::install(link::lease(), patience, |lapse| ending::leave_at_gate(lapse)).map_err(explain)
+        install(true, patience, |lapse| ending::leave_at_gate(lapse))?;
+        warden::watch_descendants(link::lease())
     }
 
-    /// Takes away a gate that follows the process's own lease. A process that is known to be evicted ends instead.
+    /// Comes before a poll. A thread that would be held between two polls stays here instead, until it `has_answer` or a lease.
+    #[inline(always)]
+    pub(crate) fn outwait_lapse(&self, mut has_answer: impl FnMut(&mut RealEngine) -> bool) {
+        if gate::is_about_to_close() {
+            self.poll_until(|engine| (has_answer(engine) || !gate::is_about_to_close()).then_some(()));
+        }
+    }
+
+    /// Takes away a gate that follows the process's own lease, unless the process is known to be evicted.
     pub(crate) fn stop_following_own_lease(&self) {
-        if FOLLOWS_OWN_LEASE.swap(false, SeqCst) {
-            if self.lock.enter().engine.is_evicted() {
-                ending::leave_at_gate(Lapse::Evicted);
-            }
+        if FOLLOWS_OWN_LEASE.load(SeqCst) && !self.lock.enter().engine.is_evicted() {
             gate::remove();
         }
     }

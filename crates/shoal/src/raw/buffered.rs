@@ -22,7 +22,7 @@ pub struct SendBuffer {
 
 #[derive(Default)]
 struct Backlog {
-    /// Detached sends that may not have ended, and what each is charged.
+    /// Detached sends that may not have ended, and what each is charged until its data has left.
     sends: Vec<(Request, usize)>,
     used_bytes: usize,
     /// How many sends were left when the finished ones were last removed.
@@ -83,7 +83,8 @@ impl SendBuffer {
 impl Backlog {
     fn sweep(&mut self, engine: &RealEngine) {
         self.sends.retain(|(send, _)| send.0.is_some_and(|send| !engine.is_complete(send)));
-        self.used_bytes = self.sends.iter().map(|&(_, bytes)| bytes).sum();
+        let waiting = self.sends.iter().filter(|(send, _)| send.0.is_some_and(|send| !engine.has_left(send)));
+        self.used_bytes = waiting.map(|&(_, bytes)| bytes).sum();
         self.swept = self.sends.len();
     }
 }

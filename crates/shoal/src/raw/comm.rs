@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_engine::{Claim, Group, Guarding, Invocation, Outcome};
-use shoal_os::{Element, Operation};
+use shoal_os::{Element, ExactSum, Operation};
 use shoal_plan::{Call, Collective, Rank};
 use shoal_wire::{CommId, Envelope, Purpose, Signature, Tag};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -197,6 +197,11 @@ impl Comm {
         self.reduce_as(signature, Operation::Sum, &mut sum).map(|()| sum[0])
     }
 
+    /// A collective that adds up the members' sums, each of which becomes the whole.
+    pub fn add_up_exactly(&self, sum: &mut ExactSum) -> Result<()> {
+        self.reduce_as(Purpose::ExactSum.signature(), Operation::Sum, zerocopy::transmute_mut!(sum.words()))
+    }
+
     /// Replaces each of `words` by its reduction over all members, as a step in the call with this signature.
     pub(super) fn reduce_as(
         &self,
@@ -263,6 +268,7 @@ impl Comm {
 
     /// Like [`probe`](Self::probe), without waiting.
     pub fn try_probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Envelope>> {
+        self.runtime.outwait_lapse(|engine| !matches!(engine.probe(self.comm, from, tag), Ok(None)));
         self.runtime.poll(|engine| engine.probe(self.comm, from, tag))
     }
 
@@ -280,6 +286,7 @@ impl Comm {
 
     /// Like [`claim`](Self::claim), without waiting.
     pub fn try_claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Claim>> {
+        self.runtime.outwait_lapse(|engine| !matches!(engine.probe(self.comm, from, tag), Ok(None)));
         self.runtime.poll(|engine| {
             Ok(engine.probe(self.comm, from, tag)?.map(|_| engine.claim(self.comm, from, tag)))
         })

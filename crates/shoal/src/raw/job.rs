@@ -48,7 +48,11 @@ impl Job {
 
     /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
-        Self::try_to_join().inspect_err(|error| {
+        if link::welcome().is_some_and(|it| !it.has_late_keeper) {
+            link::reach_keeper();
+        }
+        // The files and processes of start-up are not the program's.
+        shoal_program::files::unseen(Self::try_to_join).inspect_err(|error| {
             if link::is_kept() {
                 link::fail_start(error.to_string())
             }
@@ -65,6 +69,12 @@ impl Job {
             // The processes that it means for spares would work as ranks.
             (Ok(settings), Some(welcome)) if ![0, welcome.spares].contains(&settings.spares) => {
                 return Err(Error::startup(init::StartupError::LateSpares));
+            }
+            (_, Some(welcome))
+                if !welcome.had_begun
+                    && let Some(name) = link::late_setting() =>
+            {
+                return Err(Error::startup(init::StartupError::LateSetting(name)));
             }
             (settings, Some(welcome)) => settings.map(|it| it.under_keeper(&welcome.site.addresses)),
         };
@@ -86,6 +96,7 @@ impl Job {
         let key = (settings.join != init::settings::Join::On).then(|| joined.secret.owners_key());
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        runtime.follow_keepers_suspension();
         let speak_as =
             |rank| last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process, rank);
         speak_as(process);
@@ -137,8 +148,9 @@ impl Job {
             runtime.stop();
             std::process::exit(0);
         };
-        if settings.gate {
+        if settings.gate == Some(true) {
             runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup)?;
+            shoal_os::gate::leave_call(false);
         }
         runtime.stand_still_on_exit();
         let comms = [world, runtime.with(|engine| engine.alone())];
@@ -159,6 +171,15 @@ impl Job {
             world,
             alone,
         ))
+    }
+
+    /// For a binding whose program recovers by hand, and which tells the [gate](shoal_os::gate) of each call. Gives the process one,
+    /// unless it has that or `SHOAL_GATE` is off.
+    pub fn raise_gate(&self) -> crate::Result<()> {
+        match Settings::from_env().map_err(Error::startup)? {
+            Settings { gate: Some(false), .. } => Ok(()),
+            settings => self.runtime.follow_own_lease(settings.outage_deadline).map_err(Error::startup),
+        }
     }
 
     /// This process's number in the job.
@@ -341,6 +362,10 @@ impl Job {
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
     pub fn are_complete(&self, requests: impl Iterator<Item = Request> + Clone) -> bool {
         let mut started = requests.filter_map(|request| request.0);
+        self.runtime.outwait_lapse(|engine| {
+            engine.test(started.clone());
+            started.clone().all(|it| engine.is_complete(it)) || engine.failure_age(started.clone()).is_some()
+        });
         self.runtime.collecting(started.clone()).poll(|engine| {
             let pending = started.find(|&request| !engine.is_complete(request));
             engine.test(pending.into_iter());
@@ -359,7 +384,13 @@ impl Job {
         requests: impl Iterator<Item = (K, Request)> + Clone,
         look: impl FnOnce(&mut RealEngine) -> T,
     ) -> T {
-        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).poll(|engine| {
+        let started = requests.clone().filter_map(|(_, request)| request.0);
+        self.runtime.outwait_lapse(|engine| {
+            engine.test(started.clone());
+            requests.clone().next().is_none()
+                || requests.clone().any(|(_, it)| it.0.is_none_or(|it| engine.is_complete(it)))
+        });
+        self.runtime.collecting(started).poll(|engine| {
             engine.test(requests.filter_map(|(_, request)| request.0));
             look(engine)
         })
@@ -401,6 +432,11 @@ impl Job {
     /// the other ranks, since this one may yet send.
     pub fn expect_threads(&self, is_threaded: bool) {
         self.runtime.with(|engine| engine.fabric().expect_threads(is_threaded));
+    }
+
+    /// Says whether the program would outlive a revocation. Some ranks that wait for each other are then no deadlock.
+    pub fn expect_revocations(&self, are_expected: bool) {
+        self.runtime.with(|engine| engine.expect_revocations(are_expected));
     }
 
     /// Lets a request go on with nobody to take its result. If it fails, so does [`finalize`](Self::finalize).

@@ -160,19 +160,25 @@ impl Writer {
     /// Whether a record up to `end` can be pushed now.
     #[inline(always)]
     fn has_room(&mut self, end: u64) -> bool {
-        // Strictly less, so that the place of the following stamp is free too.
-        end.wrapping_sub(self.released) < self.ring.lap_bytes() || self.ask_for_room(end)
+        self.is_known_free(end) || self.ask_for_room(end)
+    }
+
+    /// Whether all up to `end`, and the place of the stamp there, had been released when last asked. This is no difference of
+    /// the two: a sender that only looks at a shared ring has no lock, so the reader may have passed `end` meanwhile.
+    #[inline(always)]
+    fn is_known_free(&self, end: u64) -> bool {
+        end < self.released.wrapping_add(self.ring.lap_bytes())
     }
 
     /// Whether the reader has made room for a record up to `end`. If not, this becomes a blocked writer.
     #[cold]
     fn ask_for_room(&mut self, end: u64) -> bool {
-        let mut look = || {
+        let look = |this: &mut Self| {
             // Acquire: pairs with the release in `Reader::release`.
-            self.released = self.ring.lines[0][READ].load(Acquire);
-            end - self.released < self.ring.lap_bytes()
+            this.released = this.ring.lines[0][READ].load(Acquire);
+            this.is_known_free(end)
         };
-        if look() {
+        if look(self) {
             return true;
         }
         let (word, bit) = bitmap::locate(self.me % BLOCKED_BITS);
@@ -183,7 +189,7 @@ impl Writer {
         blocked.fetch_or(bit, Relaxed);
         // Pairs with the fence in `Reader::take_blocked`: either this sees the room, or the reader sees the bit.
         fence(SeqCst);
-        look()
+        look(self)
     }
 
     /// Writes a frame of at most [`ENCLOSED_BYTES`], unless the ring is full.
@@ -231,7 +237,7 @@ impl Writer {
     fn push_line(&mut self, header: &Header, last_word: u64, next: u64) {
         let ahead = next.wrapping_add(next.wrapping_sub(self.written) << 1);
         self.publish(header, last_word, next);
-        if ahead.wrapping_sub(self.released) < self.ring.lap_bytes() {
+        if self.is_known_free(ahead) {
             Intent::Write.hint(self.ring.line(ahead));
         }
     }
@@ -295,7 +301,7 @@ impl Writer {
     /// Takes the lines for another record like the last from the reader's cache, except the one that it polls.
     fn claim_ahead(&self, record_bytes: usize) {
         let (start, bytes) = (line_after(self.written), record_bytes.clamp(APART_BYTES, CLAIMED_BYTES));
-        if start + bytes as u64 - self.released < self.ring.lap_bytes() {
+        if self.is_known_free(start + bytes as u64) {
             self.ring.lines.region().hint(self.ring.offset(start), bytes, Intent::Write);
         }
     }

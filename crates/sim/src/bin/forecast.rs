@@ -140,7 +140,8 @@ impl Options {
         };
         let limit = if self.first_ms == 0 { Duration::MAX } else { Duration::from_millis(self.first_ms) };
         let computing = Duration::from_micros(self.compute_us);
-        let model = Model { computing, spread_percent: self.spread, halo_bytes: self.halo_bytes };
+        let model =
+            Model { computing, spread_percent: self.spread, halo_bytes: self.halo_bytes, ..Model::default() };
         Trial { layout, hardware: self.hardware(), algorithm, transpose, step, model, limit }
     }
 

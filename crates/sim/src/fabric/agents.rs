@@ -102,19 +102,14 @@ impl Agency {
                 self.agent.read_report(local, report);
             }
         }
-        self.agent.set_cut_off(reach.is_cut_off(now));
+        reach.brief(&mut self.agent, now);
         for (from, bytes) in self.inbox.drain(..) {
             reach.note_contact(from);
             self.agent.receive(from, &bytes);
         }
         self.renewed_at = now;
         let actions = self.agent.tick(now, vitals);
-        for (node, gateway) in self.agent.gateways() {
-            reach.note_gateway(node, gateway);
-        }
-        if self.agent.suspects_a_partition() {
-            reach.note_partition(now);
-        }
+        reach.debrief(&self.agent, now);
         actions
     }
 }

@@ -31,7 +31,8 @@ impl World {
     pub fn send_datagram_of(&mut self, route: Route, numbers: Range<u32>, bytes: &[u8], now: Duration) {
         let datagram = Datagram { route, numbers, sent_at: now, bytes: bytes.to_vec() };
         let lateness = self.hardware.datagram_delay * u32::from(self.rng.usize(..LATE_ONE_IN) == 0);
-        self.post_within(lateness, route, bytes.len(), now, || {
+        let at = now + self.hardware.lane_delays[route.lane as usize];
+        self.post_within(lateness, route, bytes.len(), at, || {
             Happening::Datagram(Box::new(datagram.clone()))
         });
     }

@@ -12,6 +12,8 @@ pub struct Hardware {
     pub latency: Duration,
     /// The most that is added to a latency at random, which lets connections overtake each other.
     pub jitter: Duration,
+    /// What is added to the latency of each lane's packets, so that the other lane overtakes them.
+    pub lane_delays: [Duration; 2],
     /// The rate of each node's link, in each direction.
     pub link_bytes_per_second: f64,
     /// What it costs a process to send or to receive one frame or datagram on the network.
@@ -111,6 +113,7 @@ impl Default for Hardware {
         Self {
             latency: Duration::from_micros(50),
             jitter: Duration::ZERO,
+            lane_delays: [Duration::ZERO; 2],
             link_bytes_per_second: 12.5e9,
             message_cost: Duration::from_micros(3),
             copy_bytes_per_second: 8e9,

@@ -665,8 +665,8 @@ impl Transport<Memory> for Port {
         self.channels.forget_bundle(call);
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.channels.note_received(peer, picks);
+    fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool) {
+        self.channels.note_received(peer, lane, picks);
     }
 
     fn has_backlog(&self) -> bool {
@@ -689,7 +689,7 @@ impl LinkHealth for Port {
         self.channels.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.channels.longest_stall()
     }
 }

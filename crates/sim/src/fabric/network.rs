@@ -44,6 +44,8 @@ pub struct Packets {
     pub lost: u64,
     /// Dropped by a full queue.
     pub overflowed: u64,
+    /// How many connections have been begun, in any weather.
+    pub connects: u64,
 }
 
 /// A node's link to the switch, as the times at which each of its queues will be empty.
@@ -195,7 +197,8 @@ impl World {
     pub fn reaches(&self, from: Process, to: Process) -> bool {
         let (from, to) = (self.hosts[from].node, self.hosts[to].node);
         let is_cut = self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0);
-        !(is_cut || self.nodes[from].powered_off || self.nodes[to].powered_off)
+        let is_down = |node: usize| self.nodes[node].powered_off || self.nodes[node].is_stalled;
+        !(is_cut || is_down(from) || is_down(to))
     }
 
     /// Whether those of TCP do.

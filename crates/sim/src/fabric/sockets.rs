@@ -138,6 +138,7 @@ impl IndexMut<SocketId> for Sockets {
 
 impl World {
     pub fn connect(&mut self, route: Route, now: Duration) -> SocketId {
+        self.packets.connects += 1;
         let has_weather = self.hardware.weather.is_some();
         let buffer_bytes = self.hardware.connection_bytes.max(LEAST_BUFFER_BYTES);
         let burst_bytes = (self.hardware.link_bytes_per_second * BURST.as_secs_f64()) as usize;
@@ -324,7 +325,8 @@ impl World {
         if payload_bytes > 0 {
             self.sockets[id].flow.queued_until = leaves_at.saturating_sub(BURST);
         }
-        let at = (leaves_at + self.latency(route.from, route.to)).max(self.sockets[id].latest_at);
+        let latency = self.latency(route.from, route.to) + self.hardware.lane_delays[route.lane as usize];
+        let at = (leaves_at + latency).max(self.sockets[id].latest_at);
         self.sockets[id].latest_at = at;
         if !self.send_packet(
             self.hosts[route.to].node,

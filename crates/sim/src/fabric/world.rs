@@ -125,6 +125,8 @@ pub struct SharedSegment {
 pub struct Node {
     pub processes: Vec<Process>,
     pub powered_off: bool,
+    /// Whether its machine has [no processor](World::set_stalled) for now.
+    pub is_stalled: bool,
     /// How many times longer everything takes here.
     pub slowness: u32,
     pub link: Link,
@@ -296,6 +298,14 @@ impl World {
         }
         self.note_change(self.hosts[process].node, now);
         self.wake(process, now);
+    }
+
+    /// Stops a node's whole machine, kernel and all, or lets it continue. Its processes are paused, and no packet comes or goes.
+    pub fn set_stalled(&mut self, node: usize, is_stalled: bool) {
+        self.nodes[node].is_stalled = is_stalled;
+        for process in self.nodes[node].processes.clone() {
+            self.set_paused(process, is_stalled);
+        }
     }
 
     /// For how long a process has run.

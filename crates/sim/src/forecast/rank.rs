@@ -24,6 +24,10 @@ pub struct Model {
     pub spread_percent: u32,
     /// What it then exchanges with each of four neighbours. 0 for no halo.
     pub halo_bytes: usize,
+    /// How much longer rank 1 computes than the others.
+    pub lag: Duration,
+    /// Whether a step ends with its halo, and leaves the collective out.
+    pub has_only_halos: bool,
 }
 
 /// Where a rank is in its step.
@@ -95,6 +99,7 @@ impl Rank {
             requests.retain(|&request| !has_ended(&mut self.engine, request));
         }
         self.phase = match self.phase {
+            Phase::Halo(ref requests) if requests.is_empty() && self.model.has_only_halos => self.compute(),
             Phase::Halo(ref requests) if requests.is_empty() => self.start_collective(),
             Phase::Collective(request) if has_ended(&mut self.engine, request) => {
                 record.note_step(self.steps, self.step_began..now);
@@ -107,7 +112,8 @@ impl Rank {
     }
 
     fn compute(&mut self) -> Phase {
-        self.engine.fabric().compute(self.model.computing, self.model.spread_percent);
+        let lag = self.model.lag * u32::from(self.engine.config().me == 1);
+        self.engine.fabric().compute(self.model.computing + lag, self.model.spread_percent);
         Phase::Computing
     }
 

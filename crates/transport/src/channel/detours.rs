@@ -178,7 +178,10 @@ impl<S> Channel<S> {
             let is_current = open.path != Path::Direct || open.advice_version == advice.version;
             return (is_due && is_current && self.idle < advice.return_delay()).then_some(Want::Return);
         }
-        if matches!(self.wait, Wait::Room | Wait::Forwarded { .. }) || cx.is_local(self.route.peer) {
+        if matches!(self.wait, Wait::Room | Wait::Forwarded { .. })
+            || cx.is_local(self.route.peer)
+            || watchdog.explained.is_silent
+        {
             return None;
         }
         let advice = cx.advice(self.route.peer).get();

@@ -60,6 +60,16 @@ pub const HURRY_AFTER: Duration = ms(2400);
 /// the kernel sends for one connect.
 pub const LONGEST_STANDBY_DELAY: Duration = ms(2400);
 
+/// A link is reported only after so much of its stall has been [calm](super::calm). If a node is lost any sooner, its
+/// silence gives the error in time.
+pub const LEAST_CALM: Duration = ms(2400);
+
+/// Once it has had that, a silence puts off the report until the whole stall has lasted this long.
+pub const LONGEST_STALL: Duration = ms(9400);
+
+/// A channel hurries and searches when it has only this long left, however little of its stall has been calm.
+pub const LAST_CHANCE: Duration = ms(1400);
+
 /// A channel that has made a signed connect gives up its connection this much later, in case that is the
 /// slow, signed one.
 pub const SIGNED_TIME: Duration = ms(20_000);
@@ -515,12 +525,16 @@ impl Caps {
 const _: () = {
     // No path carries a channel's frames, and the last had reached the peer's kernel.
     assert!(end_before(ERROR_DEADLINE, &[PROBE_INTERVAL, LINK_TIMEOUT, TICK]));
+    // A link breaks, and then the node at its other end is paused or lost.
+    assert!(end_before(ERROR_DEADLINE, &[LONGEST_STALL, TICK]));
+    assert!(end_before(ERROR_DEADLINE, &[LEAST_CALM, SILENCE_FOUND]));
     // No path leads to a peer that still computes.
     assert!(end_before(ERROR_DEADLINE, &[TEST_PERIOD, LINK_TIMEOUT, BEAT, BEAT]));
-    // A node passes heartbeats but no data. The checks that follow a failed one begin two ticks apart.
+    // A node passes heartbeats but no data. The checks that follow a failed one begin two ticks apart, and the agent
+    // waits as long again if round trips are slow.
     assert!(end_before(
         ERROR_DEADLINE,
-        &[CHECK_PERIOD, TICK.saturating_mul(2 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
+        &[CHECK_PERIOD, TICK.saturating_mul(4 * (CUT_OFF_CHECKS as u32 - 1)), SILENCE_FOUND]
     ));
 };
 

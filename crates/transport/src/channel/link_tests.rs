@@ -17,9 +17,10 @@ use shoal_wire::{BrokenLink, Process};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::Channels;
+use super::calm::Explained;
 use super::limits::{
-    CALM_TESTS, HURRY_AFTER, LEAST_FAILED_RETESTS, LEAST_FAILED_TESTS, LINK_TIMEOUT, LONGEST_TEST_GAP,
-    TEST_DELAY, TEST_PERIOD, TEST_RETRY, TESTS_PER_BEAT, TICK,
+    CALM_TESTS, HURRY_AFTER, LEAST_CALM, LEAST_FAILED_RETESTS, LEAST_FAILED_TESTS, LINK_TIMEOUT,
+    LONGEST_TEST_GAP, TEST_DELAY, TEST_PERIOD, TEST_RETRY, TESTS_PER_BEAT, TICK,
 };
 use super::reach::since;
 use crate::link::{Clock, Link};
@@ -45,6 +46,17 @@ impl SharedTests<'_> {
     pub fn note_pass(&self, now: Duration) {
         let at_ms = now.as_millis() as u32;
         self.update(|old| Some(State { at_ms, passes: old.passes.wrapping_add(1), trials: 0, damage: 0 }));
+    }
+
+    /// How long ago the link passed, unless a trial has begun since.
+    pub fn age_of_pass(&self, now: Duration) -> Option<Duration> {
+        let state = self.get();
+        (state.trials == 0).then(|| since(state.at_ms, now))
+    }
+
+    /// Has the next trials come at the pace of the first.
+    fn slow_down(&self) {
+        self.update(|old| (old.trials > 1).then_some(State { trials: 1, ..old }));
     }
 
     pub fn note_damage(&self) {
@@ -100,6 +112,9 @@ struct Awaited {
 #[derive(Clone, Copy)]
 struct Doubt {
     age: Duration,
+    /// The part of that which has been [calm](super::calm), and the rest.
+    calm: Duration,
+    explained: Explained,
     /// The shared state at the last look, and how many trials have been seen to begin.
     seen: State,
     trials: u8,
@@ -108,14 +123,19 @@ struct Doubt {
 }
 
 impl Awaited {
-    fn after(self, step: Duration, seen: State) -> Self {
+    fn after(self, step: Duration, seen: State, silence: Option<Duration>) -> Self {
         let doubt = match self.doubt {
             _ if seen.trials == 0 || self.age < TEST_DELAY => None,
             Some(old) if old.seen.passes == seen.passes => {
                 let trials = old.trials.saturating_add((old.seen.trials != seen.trials).into());
-                Some(Doubt { age: old.age + step, seen, trials, ..old })
+                let mut doubt = Doubt { age: old.age + step, calm: old.calm + step, seen, trials, ..old };
+                doubt.explained.take_from(&mut doubt.calm, step, silence);
+                Some(doubt)
             }
-            _ => Some(Doubt { age: Duration::ZERO, seen, trials: 1, tried_at: None }),
+            _ => {
+                let (age, calm, explained) = Default::default();
+                Some(Doubt { age, calm, explained, seen, trials: 1, tried_at: None })
+            }
         };
         Self { age: self.age + step, doubt }
     }
@@ -125,9 +145,10 @@ impl Doubt {
     /// Another process's trials may fail for a fault of its own, or of its peer's. So each tries for itself before it is too late.
     fn needs_own_trial(&self) -> bool {
         let is_nearly_over = (LINK_TIMEOUT - HURRY_AFTER..LINK_TIMEOUT).contains(&self.age);
-        self.tried_at.map_or(self.age >= LINK_TIMEOUT - HURRY_AFTER, |at| {
-            is_nearly_over && self.age >= at + TEST_RETRY
-        })
+        self.calm >= TEST_PERIOD
+            && self.tried_at.map_or(self.age >= LINK_TIMEOUT - HURRY_AFTER, |at| {
+                is_nearly_over && self.age >= at + TEST_RETRY
+            })
     }
 
     /// Counts one more try of a calm trial that had no socket, and returns its turn. Checks come as often as those trials, so
@@ -140,8 +161,18 @@ impl Doubt {
         })
     }
 
+    fn link(&self, peer: Process) -> BrokenLink {
+        BrokenLink { peer, is_damaged: self.seen.damage != 0 }
+    }
+
     fn is_proven(&self, least_trials: u8) -> bool {
-        self.age >= LINK_TIMEOUT && self.trials >= least_trials && self.tried_at.is_some()
+        // A silence has taken the time of two trials a tick.
+        let missed = u8::try_from(2 * self.explained.time.as_millis() / TICK.as_millis()).unwrap_or(u8::MAX);
+        let least_trials = least_trials.saturating_sub(missed).max(LEAST_FAILED_TESTS);
+        self.age >= LINK_TIMEOUT
+            && self.calm >= LEAST_CALM
+            && self.trials >= least_trials
+            && self.tried_at.is_some()
     }
 }
 
@@ -151,8 +182,8 @@ impl LinkTests {
     }
 
     /// The peers whose links are in doubt, and for how long they have been.
-    pub fn doubts(&self) -> impl Iterator<Item = (Process, Duration)> {
-        self.awaited.iter().filter_map(|(&peer, awaited)| Some((peer, awaited.doubt?.age)))
+    pub fn doubts(&self) -> impl Iterator<Item = (BrokenLink, Duration)> {
+        self.awaited.iter().filter_map(|(&peer, awaited)| awaited.doubt.map(|it| (it.link(peer), it.calm)))
     }
 }
 
@@ -163,8 +194,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
             (self.cx.clock.now(), std::mem::take(&mut self.link_tests));
         let step = now.saturating_sub(looked_at).min(LONGEST_TEST_GAP);
         let look = |&peer: &Process| {
-            let seen = self.cx.tests(peer).get();
-            (peer, awaited.get(&peer).map_or_else(Awaited::default, |old| old.after(step, seen)), seen.at_ms)
+            let (seen, silence) = (self.cx.tests(peer).get(), self.cx.reach().silence(peer));
+            (
+                peer,
+                awaited.get(&peer).map_or_else(Awaited::default, |old| old.after(step, seen, silence)),
+                seen.at_ms,
+            )
         };
         let mut links: Vec<_> = peers.iter().map(look).collect();
         // If there is no room for all, some must still come to a verdict in time.
@@ -178,9 +213,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
                     doubt.trials.saturating_sub(void_trials.iter().filter(|&it| it == peer).count() as u8);
             }
             if let Some(doubt) = doubt.filter(|it| it.is_proven(least_trials)) {
-                broken.push(BrokenLink { peer: *peer, is_damaged: doubt.seen.damage != 0 });
+                broken.push(doubt.link(*peer));
             }
-            if *age >= TEST_DELAY
+            if self.cx.reach().silence(*peer).is_some() {
+                self.cx.tests(*peer).slow_down();
+            } else if *age >= TEST_DELAY
                 && allowance > 0
                 && self.has_room_for_test()
                 && let Some(turn) =

@@ -11,6 +11,7 @@
 mod accept;
 mod batch;
 mod bundle;
+mod calm;
 mod connect_limit;
 mod connection;
 mod datagram;
@@ -49,7 +50,7 @@ use std::{io, mem};
 use rustc_hash::FxHashMap;
 use shoal_os::Region;
 use shoal_plan::Lane;
-use shoal_wire::{At, CommId, Event, Header, PeerMap, Process, Sources, Transfer};
+use shoal_wire::{At, BrokenLink, CommId, Event, Header, PeerMap, Process, Sources, Transfer};
 
 use self::accept::PendingAccept;
 use self::batch::Batches;
@@ -436,13 +437,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
         channels.any(|channel| {
             let comms = channel.outbox.comms_sent_by(Duration::MAX);
-            channel.watchdog.stall >= limits::STANDBY_DELAY
+            channel.watchdog.stall + channel.watchdog.explained.time >= limits::STANDBY_DELAY
                 && comms.iter().any(|&id| id != CommId::STALL_QUERIES)
         })
     }
 
     /// See [`LinkHealth::longest_stall`](shoal_wire::LinkHealth::longest_stall).
-    pub fn longest_stall(&self) -> Option<(Process, Duration)> {
+    pub fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         let is_in_doubt = |it: &Channel<_>| {
             it.watchdog.doubts_path()
                 && !it.outbox.is_empty()
@@ -450,9 +451,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && !it.has_only_envelopes()
         };
         let channels = self.channels.values().filter(|it| is_in_doubt(it));
-        let doubts = self.link_tests.doubts().filter(|&(peer, _)| !self.cx.traffic(peer).has_queue());
-        let stalls = channels.map(|it| (it.route.peer, it.watchdog.stall)).chain(doubts);
-        stalls.filter(|&(_, stall)| stall < limits::LINK_TIMEOUT).max_by_key(|&(peer, stall)| (stall, peer))
+        let doubts = self.link_tests.doubts().filter(|(link, _)| !self.cx.traffic(link.peer).has_queue());
+        let link = |it: &Channel<_>| BrokenLink { peer: it.route.peer, is_damaged: it.watchdog.is_damaged() };
+        let stalls = channels.map(|it| (link(it), it.watchdog.stall)).chain(doubts);
+        stalls
+            .filter(|&(_, stall)| stall < limits::LINK_TIMEOUT)
+            .max_by_key(|&(link, stall)| (stall, link.peer))
     }
 
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.

@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use shoal_agent::{Agent, Checks};
 use shoal_wire::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
@@ -63,10 +64,55 @@ impl<'a> Reach<'a> {
         Self { directory, node, word: directory.path_word(node) }
     }
 
-    /// Whether the node's checks keep failing. It is false if nobody goes on making them.
-    pub fn is_cut_off(&self, now: Duration) -> bool {
+    /// Tells the agent what the processes have found, before it runs.
+    pub fn brief(&self, agent: &mut Agent, now: Duration) {
+        agent.set_checks(self.checks(now));
+        agent.note_passes(|node| SharedTests(self.directory.tests_word(node)).age_of_pass(now));
+    }
+
+    /// Tells the processes what the agent knows, after it has run.
+    pub fn debrief(&self, agent: &Agent, now: Duration) {
+        for (node, silence) in agent.notable_silences().enumerate() {
+            self.note_silence(node, silence);
+        }
+        for (node, gateway) in agent.gateways() {
+            self.note_gateway(node, gateway);
+        }
+        // No relay mends that.
+        if let Some(sweep) =
+            SharedSweep::of(self.directory, self.node).filter(|_| agent.suspects_a_partition())
+        {
+            sweep.put_off(now);
+        }
+    }
+
+    pub(super) fn checks(&self, now: Duration) -> Checks {
         let state = self.get();
-        state.open_checks >= CUT_OFF_CHECKS && since(state.checked_at_ms, now) < FLOW_MEMORY
+        match state.open_checks {
+            _ if since(state.checked_at_ms, now) >= FLOW_MEMORY => Checks::Unknown,
+            0 => Checks::Passed,
+            1 => Checks::Unknown,
+            2..CUT_OFF_CHECKS => Checks::Overdue,
+            _ => Checks::Failing,
+        }
+    }
+
+    pub(super) fn note_silence(&self, node: usize, silence: Option<Duration>) {
+        let (word, ms) = (self.directory.silence_word(node), silence.map_or(0, |it| it.as_millis() as u64));
+        // A store would take the word out of every process's cache.
+        if word.load(Relaxed) != ms {
+            word.store(ms, Relaxed);
+        }
+    }
+
+    /// For how long the node of `peer` has been silent, if that [explains](super::calm) a stall.
+    pub(super) fn silence(&self, peer: Process) -> Option<Duration> {
+        self.silence_of(self.directory.node_of(peer))
+    }
+
+    pub(super) fn silence_of(&self, node: usize) -> Option<Duration> {
+        let ms = self.directory.silence_word(node).load(Relaxed);
+        (ms > 0).then(|| Duration::from_millis(ms))
     }
 
     /// Notes that the agent has had a packet from `node`. If this node has only one link left, that is the one.
@@ -75,15 +121,8 @@ impl<'a> Reach<'a> {
     }
 
     /// Notes that `node` has lost most of its links, and can be reached by way of `gateway`.
-    pub fn note_gateway(&self, node: usize, gateway: usize) {
+    pub(super) fn note_gateway(&self, node: usize, gateway: usize) {
         SharedAdvice(self.directory.path_word(node)).note_gateway(gateway);
-    }
-
-    /// Notes that the agent hears nothing of much of the job, not even by way of others. No relay mends that.
-    pub fn note_partition(&self, now: Duration) {
-        if let Some(sweep) = SharedSweep::of(self.directory, self.node) {
-            sweep.put_off(now);
-        }
     }
 
     pub(super) fn contact(&self) -> usize {

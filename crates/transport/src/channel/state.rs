@@ -907,6 +907,7 @@ impl<S> Channel<S> {
         if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
             return Need::None;
         }
+        self.watchdog.note_silence(step, cx.reach().silence(self.route.peer));
         let now = cx.clock.now();
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
@@ -943,7 +944,7 @@ impl<S> Channel<S> {
                 self.probe(cx);
             }
         } else if self.wait == Wait::ConnectLimit && cx.connect_limit(self.route).is_vouched(now) {
-            (self.watchdog.stall, self.watchdog.held_back) = Default::default();
+            self.watchdog.restart();
         } else if self.wait == Wait::NodeConnectLimit {
             if cx.node_connect_limit(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
                 self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());

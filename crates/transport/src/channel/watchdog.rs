@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
+use super::calm::Explained;
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE, FLOW_MEMORY,
-    HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_RECONNECT_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
-    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STANDBY_DELAY, LONGEST_TICK, MISSED_CONNECT_TIME,
-    NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, STANDBY_DELAY,
-    STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_CHANCE, LAST_RECONNECT_PAUSE, LEAST_CALM, LINK_TIMEOUT,
+    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STALL, LONGEST_STANDBY_DELAY,
+    LONGEST_TICK, MISSED_CONNECT_TIME, NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION,
+    PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP,
+    SMALL_PACKET_BYTES, STANDBY_DELAY, STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES,
+    UNREAD_TIME,
 };
 use crate::link::{Connect, Receipt};
 
@@ -182,8 +184,9 @@ pub(super) enum Need {
 /// What is known of a channel since its peer last acknowledged something. Times are the process's running time.
 #[derive(Default)]
 pub(super) struct Watchdog {
-    /// How long its frames have made no progress.
+    /// How long its frames have made no progress, beyond what is `explained` or excused.
     pub stall: Duration,
+    pub explained: Explained,
     /// How long the channel has waited for a place in the table, beyond what `stall` holds.
     queued: Duration,
     /// How long the channel has waited for a node's connect limit, or was stalled before a late
@@ -255,24 +258,46 @@ impl Watchdog {
     }
 
     pub fn is_broken(&self) -> bool {
-        self.stall + self.held_back >= LINK_TIMEOUT
+        self.time_left().is_zero()
+    }
+
+    /// How long the stall may go on before the link is reported.
+    fn time_left(&self) -> Duration {
+        let calm = self.stall + self.held_back;
+        let in_all = LONGEST_STALL.saturating_sub(calm + self.explained.time);
+        LINK_TIMEOUT.saturating_sub(calm).min(in_all.max(LEAST_CALM.saturating_sub(self.stall)))
+    }
+
+    fn is_short_of_time(&self) -> bool {
+        self.time_left() <= LAST_CHANCE
+    }
+
+    /// Takes the `silence` of the peer's node, after a tick of `step`. It explains neither damage nor a refusal.
+    pub fn note_silence(&mut self, step: Duration, silence: Option<Duration>) {
+        let silence = silence.filter(|_| !self.is_damaged() && !self.was_refused);
+        self.explained.take_from(&mut self.stall, step, silence);
+    }
+
+    /// The peer's host answers, so the stall begins afresh.
+    pub fn restart(&mut self) {
+        (self.stall, self.held_back, self.explained) = Default::default();
     }
 
     /// How long the frames have not moved, whether or not a full link explains that.
     pub fn waited(&self) -> Duration {
-        self.stall + self.excused
+        self.stall + self.excused + self.explained.time
     }
 
     /// A relay has found the peer's host, and the peer's process is not reading.
     pub fn note_busy_peer(&mut self) {
         self.stall = self.stall.min(TICK);
-        (self.excused, self.held_back, self.earlier_wait) = Default::default();
+        (self.excused, self.explained, self.held_back, self.earlier_wait) = Default::default();
     }
 
     /// A relay that reaches the peer's node is full. The channel goes on searching, but its link is not broken.
     pub fn await_turn(&mut self) {
         self.stall = self.stall.min(HURRY_AFTER);
-        (self.held_back, self.pending) = Default::default();
+        (self.explained, self.held_back, self.pending) = Default::default();
     }
 
     /// Whether anything speaks against the path. If its host answers every packet, the peer is only slow.
@@ -282,7 +307,9 @@ impl Watchdog {
 
     /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
-        self.stall + self.held_back.max(self.earlier_wait) >= delay
+        // A node that has woken has answered a standby by now, unless the link was broken all along.
+        let silence = if self.stall >= DEAR_STANDBY_DELAY { self.explained.time } else { Duration::ZERO };
+        (self.stall + silence + self.held_back.max(self.earlier_wait) >= delay || self.is_short_of_time())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
@@ -291,6 +318,7 @@ impl Watchdog {
     /// all if the channel's own port never answers.
     pub fn wait_at_node(&mut self, has_queue: bool) {
         let wait = self.held_back + std::mem::take(&mut self.stall);
+        self.explained.time = Duration::ZERO;
         self.held_back = if has_queue { Duration::ZERO } else { wait.min(LONGEST_COUNTED_WAIT) };
     }
 
@@ -298,7 +326,7 @@ impl Watchdog {
     /// own port.
     pub fn can_wait_at_node(&self, has_patchy_ports: bool) -> bool {
         let is_pressed = has_patchy_ports && self.stall + self.held_back >= LONGEST_COUNTED_WAIT;
-        !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT
+        !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT && !self.is_short_of_time()
     }
 
     /// Whether time is running short, and only a full link may be to blame.
@@ -450,7 +478,7 @@ impl Watchdog {
             (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
                 (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
-                (self.is_crowded_out, self.held_back, self.earlier_wait) = Default::default();
+                (self.is_crowded_out, self.explained, self.held_back, self.earlier_wait) = Default::default();
             }
         }
         is_progress && !flow.is_silent()
@@ -475,12 +503,16 @@ impl Watchdog {
     /// Whether a standby that has just opened has the time for a handshake and a frame, and the next one
     /// would not.
     pub fn is_last_chance(&self, round_trip: Duration) -> bool {
-        (2 * round_trip..3 * round_trip + STANDBY_DELAY).contains(&LINK_TIMEOUT.saturating_sub(self.stall))
+        (2 * round_trip..3 * round_trip + STANDBY_DELAY).contains(&self.time_left())
     }
 
     /// A connect has opened, so the peer's port can be reached. Takes off the stall what a full link
     /// explains, and returns whether the silent `flow` beside it should be left to recover.
     pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Duration, is_queued: bool) -> bool {
+        // A node that wakes to a full port needs as long as any other.
+        if is_queued {
+            self.explained.time = Duration::ZERO;
+        }
         // A full link does not end connections.
         if flow.is_none() && self.failures > 0 {
             return false;
@@ -527,7 +559,12 @@ impl Watchdog {
     /// How much the channel wants a standby connection. `is_dear` says that much would have to be sent again.
     pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
         let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
-        let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER;
+        if self.explained.is_silent {
+            // In case only its heartbeats are lost, in a job that has no timeouts.
+            return if silence.min(self.since_connect) >= LINK_TIMEOUT { Need::Early } else { Need::None };
+        }
+        let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER
+            || self.is_short_of_time();
         let timeout = match flow {
             Some(flow) if flow.has_zero_window => LONGEST_STANDBY_DELAY,
             Some(_) if is_dear && !is_hurried => DEAR_STANDBY_DELAY,
@@ -535,7 +572,9 @@ impl Watchdog {
             _ => STANDBY_DELAY,
         };
         let gap = if is_hurried { HURRIED_STANDBY_DELAY } else { STANDBY_DELAY };
-        if silence.min(self.since_connect) >= LONGEST_STANDBY_DELAY {
+        // All channels to a node that has just woken are overdue at once, and the other end's connect would do as well.
+        let has_just_woken = !self.explained.time.is_zero() && self.stall < STANDBY_DELAY;
+        if silence.min(self.since_connect) >= LONGEST_STANDBY_DELAY && !has_just_woken {
             Need::Overdue
         } else if !self.is_broken() && silence >= timeout && self.since_connect >= gap {
             Need::Early

@@ -103,6 +103,15 @@ impl Block {
             .store(self.now().saturating_add(time).as_millis().try_into().unwrap_or(u64::MAX), Relaxed);
     }
 
+    /// The end of the latest suspension in milliseconds of the machine's monotonic clock, which other jobs share.
+    pub fn suspended_until_ms(&self) -> u64 {
+        self.word(SUSPENSION).load(Relaxed).saturating_add(self.clock_origin().as_millis() as u64)
+    }
+
+    pub fn suspend_until(&self, end_ms: u64) {
+        self.word(SUSPENSION).store(end_ms.saturating_sub(self.clock_origin().as_millis() as u64), Relaxed);
+    }
+
     pub fn are_timeouts_suspended(&self) -> bool {
         let until_ms = self.word(SUSPENSION).load(Relaxed);
         until_ms > 0 && self.now() < Duration::from_millis(until_ms)

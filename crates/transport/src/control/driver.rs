@@ -100,12 +100,7 @@ impl<'a> Driver<'a> {
         }
         self.lease.publish_view();
         self.next_turn = actions.next_tick;
-        for (node, gateway) in self.agent.gateways() {
-            self.network.reach().note_gateway(node, gateway);
-        }
-        if self.agent.suspects_a_partition() {
-            self.network.reach().note_partition(crate::tcp::poller::monotonic_time());
-        }
+        self.network.reach().debrief(&self.agent, crate::tcp::poller::monotonic_time());
         Ok(true)
     }
 

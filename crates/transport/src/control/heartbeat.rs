@@ -27,6 +27,9 @@ struct Shared {
     is_stopping: AtomicBool,
     /// Where each beat copies the process's own lease.
     lease_word: OnceLock<&'static AtomicU64>,
+    /// Where it copies the end of the node's suspension to, and where from, with what it last found there.
+    published_suspension: OnceLock<&'static AtomicU64>,
+    followed_suspension: OnceLock<(&'static AtomicU64, AtomicU64)>,
     /// See [`HeartbeatThread::paused`].
     paused_ns: AtomicU64,
     /// Rung when the view has changed, or a control message has come.
@@ -50,6 +53,8 @@ impl HeartbeatThread {
             local,
             is_stopping: AtomicBool::new(false),
             lease_word: OnceLock::new(),
+            published_suspension: OnceLock::new(),
+            followed_suspension: OnceLock::new(),
             paused_ns: AtomicU64::new(0),
             view_event_fd,
         });
@@ -108,6 +113,18 @@ impl HeartbeatThread {
     pub fn publish_lease(&self, word: &'static AtomicU64) {
         self.shared.lease_word.get_or_init(|| word);
         self.shared.copy_lease();
+    }
+
+    /// From now on keeps the end of the suspension of this job's timeouts in `word`, for another job to [follow](Self::follow_suspension).
+    pub fn publish_suspension(&self, word: &'static AtomicU64) {
+        self.shared.published_suspension.get_or_init(|| word);
+        self.shared.copy_suspension();
+    }
+
+    /// From now on this node takes over each new suspension in `word`.
+    pub fn follow_suspension(&self, word: &'static AtomicU64) {
+        self.shared.followed_suspension.get_or_init(|| (word, AtomicU64::new(0)));
+        self.shared.copy_suspension();
     }
 
     /// From now on the node's agent [awaits leases](shoal_agent::Agent::set_awaits_leases).
@@ -174,6 +191,19 @@ impl Shared {
         }
     }
 
+    fn copy_suspension(&self) {
+        let block = &self.control.files.block;
+        if let Some(word) = self.published_suspension.get() {
+            word.store(block.suspended_until_ms(), SeqCst);
+        }
+        if let Some((word, last)) = self.followed_suspension.get()
+            && let end_ms = word.load(SeqCst)
+            && last.swap(end_ms, SeqCst) != end_ms
+        {
+            block.suspend_until(end_ms);
+        }
+    }
+
     fn run(
         &self,
         mut handler: MessageHandler,
@@ -214,6 +244,7 @@ impl Shared {
             }
             block.beat(self.local, block.now());
             self.copy_lease();
+            self.copy_suspension();
             let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
             if std::mem::replace(&mut rung, versions) != versions {
                 self.view_event_fd.ring();

@@ -92,7 +92,7 @@ impl<'a> ControlNetwork<'a> {
     pub fn deliver(&mut self, agent: &mut Agent) -> bool {
         let NodeControl { files, setup, keys, .. } = self.control;
         let (now, reach) = (files.block.now(), self.reach());
-        agent.set_cut_off(reach.is_cut_off(monotonic_time()));
+        reach.brief(agent, monotonic_time());
         let mut needs_turn = false;
         for _ in 0..PACKETS_PER_TURN {
             let Ok(socket) = files.socket.get() else { break };

@@ -188,8 +188,8 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.forget_bundle(call);
     }
 
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.channels.note_received(peer, picks);
+    fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool) {
+        self.channels.note_received(peer, lane, picks);
     }
 }
 
@@ -206,7 +206,7 @@ impl<L: Link> LinkHealth for ChannelNetwork<L> {
         self.channels.test_links(peers)
     }
 
-    fn longest_stall(&self) -> Option<(Process, Duration)> {
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)> {
         self.channels.longest_stall()
     }
 }

@@ -12,6 +12,10 @@ pub trait Control {
     fn introduce(&mut self, node: shoal_plan::Node, address: &[u8]);
     /// Whether a thread other than the caller might yet send this process a message. It may be slow.
     fn has_other_callers(&self) -> bool;
+    /// Whether the caller is a thread of the program's. One of the library's makes a file's nonblocking calls.
+    fn is_program_thread(&self) -> bool {
+        true
+    }
     /// Whether the process can surely make no other call while the caller waits. It may be slow.
     fn is_sole_caller(&self) -> bool {
         !self.has_other_callers()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Process;
 
-/// A link that has failed its [tests](LinkHealth::test_links).
+/// A link that has failed its [tests](LinkHealth::test_links), or is [about to](LinkHealth::longest_stall).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BrokenLink {
     /// The process to which no path leads.
@@ -24,5 +24,5 @@ pub trait LinkHealth {
     /// served for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT). It is called at each beat, and forgets the peers that are left out.
     fn test_links(&mut self, peers: &[Process]) -> Vec<BrokenLink>;
     /// Of the links that are on their way to being reported as broken, the one that has been stuck longest, and for how long.
-    fn longest_stall(&self) -> Option<(Process, Duration)>;
+    fn longest_stall(&self) -> Option<(BrokenLink, Duration)>;
 }

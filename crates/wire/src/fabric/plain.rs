@@ -161,7 +161,7 @@ macro_rules! plain_answers {
         }
     };
     (note_received) => {
-        fn note_received(&mut self, _peer: $crate::Process, _picks: &dyn Fn(&$crate::Header) -> bool) {}
+        fn note_received(&mut self, _peer: $crate::Process, _lane: shoal_plan::Lane, _picks: &dyn Fn(&$crate::Header) -> bool) {}
     };
     (test_links) => {
         fn test_links(&mut self, _peers: &[$crate::Process]) -> Vec<$crate::BrokenLink> {
@@ -169,7 +169,7 @@ macro_rules! plain_answers {
         }
     };
     (longest_stall) => {
-        fn longest_stall(&self) -> Option<($crate::Process, std::time::Duration)> {
+        fn longest_stall(&self) -> Option<($crate::BrokenLink, std::time::Duration)> {
             None
         }
     };

@@ -106,6 +106,6 @@ pub trait Transport<M> {
     fn end_bundle(&mut self, _is_awaited: &dyn Fn(Process) -> bool) {}
     /// Says that the call has ended.
     fn forget_bundle(&mut self, _call: u32) {}
-    /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
-    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool);
+    /// Says that `peer` is known to have the lane's frames whose headers `picks` accepts, and so all before them.
+    fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool);
 }

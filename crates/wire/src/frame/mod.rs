@@ -264,6 +264,12 @@ impl Frame {
         matches!(self, Self::Sender(_) | Self::Receiver(_))
     }
 
+    /// Whether it may take the bulk lane, where the small lane's later frames can pass it. Whoever waits for such a frame
+    /// takes no farewell on the small lane for the end of it.
+    pub fn may_be_overtaken(self) -> bool {
+        matches!(self, Self::Coll(_) | Self::Sender(FromSender::Fragment { .. }))
+    }
+
     /// The frame's kind, and the header's words.
     #[inline(always)]
     pub fn encode(self) -> Encoded {

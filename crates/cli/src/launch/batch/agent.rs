@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 use std::{env, thread};
@@ -18,7 +19,7 @@ use rustix::process::{Pid, kill_process};
 use shoal::init::settings::Settings;
 use shoal_os::process::with_signals_blocked;
 
-use super::{Instruction, Order, Report, SECRET_FILE};
+use super::{Instruction, Order, Report, SECRET_FILE, input};
 use crate::launch::limits::{CALL_TIMEOUT, READ_BYTES, TICK};
 use crate::launch::machines::channel::{self, Channel, Half};
 use crate::launch::proxy::lines::Unfinished;
@@ -101,12 +102,16 @@ fn start(
         .envs(order.environment.iter().cloned())
         .envs(env::vars_os().filter(|it| is_local(&it.0)));
     command.current_dir(&order.directory).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+    if machine == 0 && order.sends_input {
+        let file = order.input_file.as_ref().and_then(input::InputFile::open);
+        command.stdin(file.map_or_else(Stdio::piped, Stdio::from));
+    }
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);
     Ok((command.spawn()?, excused))
 }
 
-/// Passes on the launcher's output and the head's signals, and returns the last report.
+/// Passes on the launcher's output, and the head's signals and input, and returns the last report.
 fn relay(
     mut launcher: Child,
     mut excused: io::PipeReader,
@@ -114,16 +119,24 @@ fn relay(
     mut receiving: Half,
 ) -> Result<Report> {
     let (reports, inbox) = mpsc::sync_channel(0);
+    let reports = Arc::new(reports);
+    let pieces = launcher.stdin.take().map(|pipe| input::feed(pipe, Arc::downgrade(&reports)));
     forward(launcher.stdout.take().expect("it is a pipe"), Stream::Output, reports.clone());
     forward(launcher.stderr.take().expect("it is a pipe"), Stream::Errors, reports);
     // The launcher is not waited for before its streams have ended, and nothing is signalled after that.
     let (pid, (running, has_ended)) = (Pid::from_child(&launcher), mpsc::channel::<()>());
     thread::spawn(move || {
-        while let Ok(Instruction::Signal(signal)) = receiving.receive() {
-            let is_running = has_ended.try_recv() == Err(mpsc::TryRecvError::Empty);
-            let _ = shoal_os::launch::signal(signal)
-                .filter(|_| is_running)
-                .map(|signal| kill_process(pid, signal));
+        loop {
+            match (receiving.receive(), &pieces) {
+                (Ok(Instruction::Signal(signal)), _) => {
+                    let is_running = has_ended.try_recv() == Err(mpsc::TryRecvError::Empty);
+                    let _ = shoal_os::launch::signal(signal)
+                        .filter(|_| is_running)
+                        .map(|signal| kill_process(pid, signal));
+                }
+                (Ok(Instruction::Input(piece)), Some(pieces)) => _ = pieces.send(piece),
+                _ => break,
+            }
         }
         // The launcher dies with this process, and its proxies then kill the ranks.
         std::process::exit(0)
@@ -153,7 +166,7 @@ fn is_stopped(launcher: Pid) -> bool {
 }
 
 /// Sends whole lines, since the head prints other machines' between them.
-fn forward(mut pipe: impl Read + Send + 'static, stream: Stream, reports: SyncSender<Report>) {
+fn forward(mut pipe: impl Read + Send + 'static, stream: Stream, reports: Arc<SyncSender<Report>>) {
     thread::spawn(move || {
         let (mut chunk, mut unfinished) = (vec![0; READ_BYTES], Unfinished::default());
         while let Ok(bytes @ 1..) = pipe.read(&mut chunk) {

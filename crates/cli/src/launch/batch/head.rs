@@ -22,7 +22,7 @@ use shoal_os::process::thread_with_stack;
 use signal_hook::consts::{SIGPIPE, SIGTERM, SIGTSTP};
 use tempfile::TempDir;
 
-use super::{AGENT, Instruction, ORDER_FILE, Order, Report, SECRET_FILE, Starter};
+use super::{AGENT, Instruction, ORDER_FILE, Order, Report, SECRET_FILE, Starter, input};
 use crate::hosts::{Host, Hosts};
 use crate::launch::clock::Clock;
 use crate::launch::console::{self, say};
@@ -30,7 +30,6 @@ use crate::launch::limits::{RESERVED_FILES, SAVING_GRACE, STACK_BYTES, TICK};
 use crate::launch::machines::channel::{self, Channel, Half};
 use crate::launch::wire::Ending;
 use crate::launch::{Program, capacity, signals};
-use crate::run::warn;
 
 /// How long a machine may be silent, once all that are not have ended, and are at least half.
 /// Slurm's frozen tasks have as long.
@@ -45,6 +44,8 @@ enum Event {
     Refused(usize),
     Lost(usize),
     Signal(i32),
+    WantsInput,
+    Input(io::Result<Vec<u8>>),
     Unwritable(io::Error),
     Flushed,
 }
@@ -67,6 +68,8 @@ struct Head {
     excused: BTreeSet<usize>,
     /// A status that overrides those of the machines.
     verdict: Option<u8>,
+    /// Asks for the next piece of standard input, if that has to be sent.
+    input: Option<Sender<()>>,
     has_timeouts: bool,
     outage_deadline: Duration,
 }
@@ -87,8 +90,11 @@ pub fn run_on_hosts(
     let own_name = hosts.0.iter().find(|it| it.is_this_machine()).map_or("localhost", |it| &it.name);
     let (listener, head) = super::listen(&settings, own_name)?;
     let machines = hosts.0.iter().map(|host| (host.name.clone(), host.slots)).collect();
+    let sends_input = !hosts.0[0].is_this_machine() && console::input_bytes() != Some(0);
+    let directory = env::current_dir()?;
+    let input_file = input::InputFile::of_this_process();
     let folder =
-        leave(&Order { head, directory: env::current_dir()?, environment, options, programs, machines })?;
+        leave(&Order { head, directory, environment, options, programs, machines, sends_input, input_file })?;
 
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;
@@ -96,7 +102,10 @@ pub fn run_on_hosts(
     let (secret, sender) = (channel::read_secret(&folder.path().join(SECRET_FILE))?, events.clone());
     thread_with_stack(STACK_BYTES).spawn(move || take_calls(&listener, &secret, &sender))?;
     let start = |(index, host)| start_agent(starter, host, index, folder.path());
+    let sender = events.clone();
+    let deliver = move |piece| _ = sender.send(Event::Input(piece));
     let mut head = Head {
+        input: sends_input.then(console::input).transpose()?.map(|it| input::read_on_demand(it, deliver)),
         machines: hosts.0.iter().enumerate().map(start).collect::<Result<_>>()?,
         rendezvous: None,
         has_begun: false,
@@ -144,11 +153,8 @@ fn start_agent(starter: &Starter, host: &Host, index: usize, folder: &Path) -> R
             word.display()
         );
     }
-    if index == 0 && !is_here && console::input_bytes().is_some_and(|bytes| bytes > 0) {
-        warn(format_args!("rank 0 is on {}, and gets no standard input there", host.name));
-    }
     command.args(&words[is_here.into()..]).process_group(0);
-    command.stdin(if index == 0 && is_here { console::input()? } else { Stdio::null() });
+    command.stdin(if index == 0 && is_here { console::input()?.into() } else { Stdio::null() });
     shoal_os::launch::die_with_parent(&mut command);
     let starter = command.spawn().with_context(|| format!("cannot run {}", starter.name))?;
     Ok(Machine {
@@ -187,6 +193,7 @@ fn hear(stream: TcpStream, secret: &Secret, events: &Sender<Event>) -> Option<()
                 console::when_written(move || drop(written));
                 let _ = receipt.recv();
             }
+            Ok(Report::WantsInput) => events.send(Event::WantsInput).ok()?,
             Ok(Report::Runs) => {}
             Ok(Report::Refused) => break Event::Refused(machine),
             Ok(Report::Ended { status, excused }) => break Event::Ended { machine, status, excused },
@@ -259,6 +266,16 @@ impl Head {
             // A stopped launcher would look like a frozen node. A batch system suspends a job by its own signals.
             Event::Signal(SIGTSTP) | Event::Flushed => {}
             Event::Signal(signal) => self.instruct(&Instruction::Signal(signal)),
+            Event::WantsInput => _ = self.input.as_ref().map(|demands| demands.send(())),
+            Event::Input(Ok(piece)) => {
+                // If it fails, the machine's own thread finds that too.
+                let _ = self.machines[0].sending.as_mut().map(|it| it.send(&Instruction::Input(piece)));
+            }
+            Event::Input(Err(error)) => {
+                say(format_args!("cannot read the job's standard input: {error}"));
+                self.verdict.get_or_insert(1);
+                self.instruct(&Instruction::Signal(SIGTERM));
+            }
             Event::Unwritable(error) if self.verdict.is_none() => {
                 let is_closed = error.kind() == io::ErrorKind::BrokenPipe;
                 if !is_closed {

@@ -12,6 +12,7 @@
 
 mod agent;
 mod head;
+mod input;
 mod starter;
 
 use std::ffi::OsString;
@@ -44,6 +45,9 @@ struct Order {
     programs: Vec<Program>,
     /// Each machine's name, and its number of processes.
     machines: Vec<(String, usize)>,
+    /// Whether machine 0 needs the head's standard input, and the file that this is.
+    sends_input: bool,
+    input_file: Option<input::InputFile>,
 }
 
 impl Order {
@@ -71,6 +75,8 @@ enum Report {
     Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     /// Its launcher could not begin, and has said why. The others would wait for it.
     Refused,
+    /// Machine 0 has room for the next piece of standard input.
+    WantsInput,
     /// The machine is not frozen.
     Runs,
     /// The last. If the job has finished, it names the machines that it has done without.
@@ -85,6 +91,8 @@ enum Report {
 enum Instruction {
     Meet(String),
     Signal(i32),
+    /// The answer to [`Report::WantsInput`]. It is empty at the input's end.
+    Input(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Listens where the settings allow. Also returns how others are to call there, given the `name` that they know this machine by.

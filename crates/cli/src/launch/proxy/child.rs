@@ -133,11 +133,15 @@ impl ChildRank {
         all.into_iter().filter_map(|(file, source)| Some((file?, source)))
     }
 
+    pub fn keeper(&self) -> Option<Process> {
+        let wrapped = self.wrapped.as_ref().and_then(Process::again);
+        wrapped.or_else(|| Process::find(self.pid?)?.again()).filter(|it| it.name == KEEPER_NAME)
+    }
+
     pub fn signal(&self, signal: Signal) {
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
-        let program = wrapped.or(self.pid).and_then(Process::find);
         // A keeper passes on no signal of a launcher's, and could not pass on SIGSTOP.
-        let kept = program.filter(|it| it.name == KEEPER_NAME).map(|it| children(&it.pid.to_string()));
+        let kept = self.keeper().map(|it| children(&it.pid.to_string()));
         for pid in self.pid.into_iter().chain(wrapped).chain(kept.into_iter().flatten()) {
             let _ = kill_process(pid, signal);
         }
@@ -147,11 +151,10 @@ impl ChildRank {
         // An inner wrapper or a filter may have been stopped with the program, and would never end.
         let helpers = self.pid.filter(|_| self.is_reported_stopped).map(family::descendants_of);
         let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
-        // But a restart's hook was stopped so that it would never write again. It has a group of its own, below its keeper.
-        let keeper = wrapped.or(self.pid).and_then(Process::find).filter(|it| it.name == KEEPER_NAME);
-        if let Some(keeper) = keeper.filter(|_| self.is_reported_stopped) {
+        // But what is below a keeper must never write again.
+        if let Some(keeper) = self.keeper().filter(|_| self.is_reported_stopped) {
             let held = family::descendants_of(keeper.pid).into_iter();
-            for member in held.filter(|it| it.is_stopped && it.group != keeper.group) {
+            for member in held.filter(|it| it.is_stopped) {
                 let _ = kill_process(member.pid, Signal::KILL);
             }
         }

@@ -25,6 +25,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStat
 use shoal_os::launch::group_of;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::Server;
+use shoal_program::relay::LAST_CALL;
 use signal_hook::consts::{SIGCHLD, SIGSTOP};
 
 use self::child::ChildRank;
@@ -36,7 +37,7 @@ use super::clock::Clock;
 use super::family::{self, Process};
 use super::limits::{
     FILTER_SEARCH_PAUSE, HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES,
-    RECEIPT_BYTES, TICK, UNHEARD_NOTICE,
+    RECEIPT_BYTES, SAVERS_SILENCE, TICK, UNHEARD_NOTICE,
 };
 use super::wire::{self, Assignment, Ending, Order, Pace, Report, Statement, Stream};
 
@@ -82,8 +83,18 @@ struct Proxy {
     /// The processes that were reading a pipe when a signal came.
     filters: HashSet<Pid>,
     next_search: Instant,
+    /// Set by the order to finish in haste, until the keepers have ended.
+    last_call: Option<LastCall>,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
+}
+
+/// The wait for keepers that save their checkpoints.
+struct LastCall {
+    clock: Clock,
+    waited: Duration,
+    /// For how long none has said that it is saving.
+    silent_for: Duration,
 }
 
 /// The wait for what the ranks have left running.
@@ -156,6 +167,7 @@ impl Proxy {
             has_killed_stopped: false,
             filters: HashSet::new(),
             next_search: Instant::now(),
+            last_call: None,
             lingering: None,
         })
     }
@@ -221,6 +233,7 @@ impl Proxy {
             self.pass_on_due();
             if self.next_poll.take_if(|time| *time <= Instant::now()).is_some() {
                 self.poll_wrapped();
+                self.await_savers();
                 if self.is_done_lingering() {
                     return Ok(());
                 }
@@ -264,19 +277,49 @@ impl Proxy {
                 child.kill_program();
             }
             Order::StopAnnouncing => self.standby.give_up(),
-            Order::Finish(pace) => {
-                let has_ranks =
-                    self.child_ranks.iter().any(|child| child.pid.is_some() || child.wrapped.is_some());
-                self.kill_all();
-                if has_ranks || self.has_killed_stopped {
-                    // Their filters may have been stopped with them.
-                    self.signal_nodes(None, Signal::CONT, family::descendants);
+            Order::Finish(Pace::Patient) => self.finish(Pace::Patient),
+            Order::Finish(Pace::Hasty) => {
+                for keeper in self.child_ranks.iter().filter_map(ChildRank::keeper) {
+                    let _ = process::kill_process(keeper.pid, LAST_CALL);
                 }
-                self.lingering = Some(Lingering { pace, clock: Clock::start(), waited: Duration::ZERO });
-                self.poll_within(Duration::ZERO);
+                self.last_call = Some(LastCall {
+                    clock: Clock::start(),
+                    waited: Duration::ZERO,
+                    silent_for: Duration::ZERO,
+                });
+                self.await_savers();
             }
         }
         Ok(())
+    }
+
+    /// A keeper gives its disk `SHOAL_DEADLINE`, and then ends by itself.
+    fn await_savers(&mut self) {
+        let Some(LastCall { clock, waited, silent_for }) = &mut self.last_call else { return };
+        let (before, step) = (*waited, clock.step());
+        (*waited, *silent_for) = (before + step, *silent_for + step);
+        let is_slow = before < SAVERS_SILENCE && *waited >= SAVERS_SILENCE;
+        if *silent_for >= SAVERS_SILENCE
+            || self.child_ranks.iter().filter_map(ChildRank::keeper).all(|it| it.is_stopped)
+        {
+            self.last_call = None;
+            return self.finish(Pace::Hasty);
+        } else if is_slow {
+            let line = "the last checkpoint is still being written; to give it up, send me signal 9";
+            self.report(Report::Warning(line.into()));
+        }
+        self.poll_within(TICK);
+    }
+
+    fn finish(&mut self, pace: Pace) {
+        let has_ranks = self.child_ranks.iter().any(|child| child.pid.is_some() || child.wrapped.is_some());
+        self.kill_all();
+        if has_ranks || self.has_killed_stopped {
+            // Their filters may have been stopped with them.
+            self.signal_nodes(None, Signal::CONT, family::descendants);
+        }
+        self.lingering = Some(Lingering { pace, clock: Clock::start(), waited: Duration::ZERO });
+        self.poll_within(Duration::ZERO);
     }
 
     fn find_filters(&mut self) {
@@ -528,6 +571,7 @@ impl Proxy {
                     self.forward_pending(child);
                     self.ask_for_receipt(Some(child));
                 }
+                Request::Saving => self.last_call.iter_mut().for_each(|it| it.silent_for = Duration::ZERO),
                 Request::KeepsRetrying => {
                     self.report(Report::Warning(format!(
                         "the wrapper of rank {rank} keeps starting a program that cannot join again; killing it"

@@ -48,6 +48,8 @@ pub enum Request {
     Barrier,
     /// It waits for [`Session::give_receipt`].
     Flush,
+    /// It is a keeper that waits for the disk.
+    Saving,
     Note(Statement),
     Unknown(String),
 }
@@ -183,6 +185,7 @@ impl Session {
                     requests.push(Request::Note(Statement::Recovered(processes)))
                 }
                 Action::IgnoredRequest => requests.push(Request::Note(Statement::IgnoredRequest)),
+                Action::Saving => requests.push(Request::Saving),
                 Action::Keeping => requests.push(Request::Note(Statement::Keeping)),
                 Action::Started => requests.push(Request::Note(Statement::Started)),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),

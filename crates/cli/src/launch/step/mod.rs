@@ -25,6 +25,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
+use shoal_program::relay::LAST_CALL;
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGTERM, SIGTSTP, SIGURG};
 
 use self::record::Record;
@@ -34,7 +35,7 @@ pub use self::task::run_task;
 use super::clock::Clock;
 use super::console::{self, say};
 use super::ledger::Objection;
-use super::limits::{READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
+use super::limits::{READER_TIMEOUT, SAVERS_SILENCE, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
 use super::signals;
 use super::supervisor::TIMED_OUT;
 use super::wire::{Ending, Statement};
@@ -78,6 +79,9 @@ struct Step {
     abort_grace: Option<Duration>,
     /// When `srun` is next to be made to end, and by which signal.
     curfew: Option<(Instant, Signal)>,
+    /// The ranks that are keepers, and have not ended.
+    keepers: BTreeSet<Rank>,
+    has_called_keepers: bool,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
     /// The status that stands in for 0, since output has been lost or may have been.
@@ -175,6 +179,8 @@ impl Step {
             leftovers: BTreeSet::new(),
             request_to_end: None,
             curfew: None,
+            keepers: BTreeSet::new(),
+            has_called_keepers: false,
             verdict: None,
             loss: None,
         }
@@ -193,6 +199,12 @@ impl Step {
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Starts => self.roster.note_start(rank),
             Record::Runs => self.roster.hear(rank),
+            Record::Keeps => _ = self.keepers.insert(rank),
+            Record::Saves => {
+                if let Some((time, _)) = self.curfew.as_mut().filter(|_| self.has_called_keepers) {
+                    *time = Instant::now() + SAVERS_SILENCE;
+                }
+            }
             Record::WrapperRunsOn => self.roster.wait_for_wrapper(),
             Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
             Record::Said(Statement::Crashing(status)) => {
@@ -221,6 +233,7 @@ impl Step {
             Record::Drained => _ = self.leftovers.remove(&rank),
             Record::Ended(ending) => {
                 self.lingering.remove(&rank);
+                self.keepers.remove(&rank);
                 self.roster.end(rank, ending, self.request_to_end.is_some());
             }
         }
@@ -313,6 +326,11 @@ impl Step {
         if let Some((_, signal)) =
             self.curfew.filter(|&(time, _)| time <= Instant::now() && self.outcome.is_none())
         {
+            if !self.keepers.is_empty() && !std::mem::replace(&mut self.has_called_keepers, true) {
+                self.signal_ranks(LAST_CALL.as_raw());
+                self.curfew = Some((Instant::now() + SAVERS_SILENCE, signal));
+                return;
+            }
             let _ = kill_process(Pid::from_child(&self.srun), signal);
             self.curfew = Some((Instant::now() + SAVING_GRACE, Signal::KILL));
         }

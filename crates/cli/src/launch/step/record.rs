@@ -34,6 +34,10 @@ pub enum Record {
     Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The rank is not stopped.
     Runs,
+    /// Its program is a keeper.
+    Keeps,
+    /// That waits for the disk.
+    Saves,
     /// Its program has ended, and its wrapper may be saving files.
     WrapperRunsOn,
     /// The rank has begun start-up, and so waits for all the others.

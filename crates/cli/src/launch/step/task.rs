@@ -4,27 +4,32 @@ use std::io::{PipeReader, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd, ioctl_fionbio};
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
+use rustix::process::{Pid, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use shoal::link::KEEPER_NAME;
 use shoal_os::process::with_signals_blocked;
+use shoal_os::sentinel::Sentinel;
 use shoal_pmi::pmi1::{Server, StatusChannel};
-use signal_hook::consts::SIGCHLD;
+use shoal_program::relay::Relay;
 
 use super::record::Record;
 use crate::launch::Program;
 use crate::launch::clock::Clock;
-use crate::launch::family::Process;
+use crate::launch::family::{self, Process};
 use crate::launch::limits::{FIRST_UNSCRIPTED_FILE, LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
 use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
-use crate::launch::signals::is_request_to_end_pending;
+use crate::launch::signals::asks_to_end;
 use crate::launch::wire::{Ending, Stream};
 
-/// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
+/// Runs `command` as a rank, and exits with its status. This process heeds no signal, and passes on those of Slurm's that the rank
+/// has missed.
 pub fn run_task(program: &Program, command: Command) -> ! {
     with_signals_blocked(|| {
         let mut pipes = Pipes { open: Vec::new(), chunk: vec![0; READ_BYTES] };
@@ -45,10 +50,11 @@ pub fn run_task(program: &Program, command: Command) -> ! {
 }
 
 fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
-    let ((ours, theirs), (mut children, notifier)) = (UnixStream::pair()?, UnixStream::pair()?);
-    children.set_nonblocking(true)?;
-    signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
-    shoal_os::launch::unblock(&[SIGCHLD]);
+    // Rust ignores this, which the rank must not inherit.
+    signal_hook::flag::register(signal_hook::consts::SIGPIPE, Arc::new(AtomicBool::new(false)))?;
+    let (sentinel, relay) = (Sentinel::of_task()?, Relay::start()?);
+    relay.start_ignoring(&mut command);
+    let (ours, theirs) = UnixStream::pair()?;
     let theirs = fcntl_dupfd_cloexec(theirs, FIRST_UNSCRIPTED_FILE)?;
     fcntl_setfd(&theirs, FdFlags::empty())?;
     command.envs([StatusChannel::offer(theirs.as_fd())?]).env_remove("SLURM_LABELIO");
@@ -65,22 +71,39 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
     Record::Began { name: format!("{job}.{step}"), tasks: tasks.parse().map_err(io::Error::other)? }.send();
     let child = Pid::from_child(&child?);
     session.note_start(child);
-    let mut next_beat = Instant::now();
+    let (mut next_beat, mut ending, mut is_asked_to_end) = (Instant::now(), None, false);
     loop {
+        while let Some((signal, sender)) = relay.take() {
+            is_asked_to_end |= asks_to_end(signal.as_raw());
+            if let Some(sentinel) = sentinel.as_ref().filter(|it| it.has_missed(signal, sender)) {
+                for member in family::descendants().iter().filter(|it| it.pid != sentinel.pid()) {
+                    let _ = kill_process(member.pid, signal);
+                }
+            }
+        }
+        let keeps = || {
+            let program = Process::find(session.wrapped().unwrap_or(child)).and_then(|it| it.again());
+            program.is_some_and(|it| it.name == KEEPER_NAME)
+        };
         if next_beat <= Instant::now() {
             next_beat = Instant::now() + TASK_BEAT;
             if ![child].into_iter().chain(session.wrapped()).filter_map(Process::find).any(|it| it.is_stopped)
             {
                 Record::Runs.send();
+                if keeps() {
+                    Record::Keeps.send();
+                }
                 if session.has_only_wrapper() {
                     Record::WrapperRunsOn.send();
                 }
             }
         }
         // Looked at first, so that all that the rank has said is read before its end is reported.
-        let ending = iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?)
-            .find(|&(pid, _)| pid == child)
-            .and_then(|(_, status)| Ending::of(status));
+        for (pid, status) in iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?) {
+            ending = ending.or(Ending::of(status).filter(|_| pid == child));
+        }
+        // A signal may have ended the wrapper of a keeper that is saving.
+        let ending = ending.filter(|_| !keeps());
         pipes.pass_on();
         if ending.is_some() {
             pipes.drain();
@@ -88,9 +111,10 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
         for request in session.serve(&mut server, &mut pipes.chunk) {
             match request {
                 Request::Note(statement) => Record::Said(statement).send(),
+                Request::Saving => Record::Saves.send(),
                 Request::Barrier => Record::Starts.send(),
                 // Slurm has no way back from the launcher to a task.
-                Request::Flush => session.give_receipt(!is_request_to_end_pending()),
+                Request::Flush => session.give_receipt(!is_asked_to_end),
                 Request::Init(_) | Request::KeepsRetrying | Request::Unknown(_) => {}
             }
         }
@@ -98,10 +122,9 @@ fn attend(mut command: Command, pipes: &mut Pipes) -> io::Result<Ending> {
             return Ok(session.ending(ending));
         }
         await_any(
-            [children.as_fd()].into_iter().chain(session.file()).chain(pipes.files()),
+            [relay.as_fd()].into_iter().chain(session.file()).chain(pipes.files()),
             next_beat - Instant::now(),
         );
-        let _notices = children.read(&mut pipes.chunk);
     }
 }
 

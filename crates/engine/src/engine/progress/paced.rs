@@ -47,6 +47,27 @@ impl<F: Fabric> Engine<F> {
         if has_no_idle_time && has_moved && self.foreground().is_none() {
             self.finish_shift();
         }
+        self.give_turn_if_due(now_ns) | has_moved
+    }
+
+    /// Follows every pass that had limits. Returns whether anything moved.
+    #[inline]
+    fn give_turn_if_due(&mut self, now_ns: u64) -> bool {
+        self.worker.pacing.is_turn_due(&self.worker.config.machine, now_ns) && self.give_turn()
+    }
+
+    #[cold]
+    fn give_turn(&mut self) -> bool {
+        let (start_ns, mut has_moved, mut has_found_work) = (self.now_ns(), self.has_worked, true);
+        let mut now_ns = start_ns;
+        while let Some(allowance) =
+            self.worker.pacing.allow_in_turn(&self.worker.config.machine, now_ns, has_found_work)
+        {
+            let (moved, allowance) = self.poll_within(allowance, Sources::Network);
+            (has_moved, has_found_work, now_ns) = (has_moved || moved, allowance.has_worked(), self.now_ns());
+        }
+        self.worker.pacing.end_turn(now_ns - start_ns);
+        self.has_worked = has_moved;
         has_moved
     }
 
@@ -60,10 +81,11 @@ impl<F: Fabric> Engine<F> {
     /// A pass outside a wait does all that is ready, but keeps to the link's rate while the program steps.
     #[inline(never)]
     pub(crate) fn poll_between_waits(&mut self, sources: Sources) -> bool {
-        if self.has_background()
-            && let Some(allowance) = self.worker.pacing.allow_between_waits(self.now_ns(), sources)
-        {
-            return self.poll_within(allowance, sources).0;
+        if self.has_background() {
+            let now_ns = self.now_ns();
+            if let Some(allowance) = self.worker.pacing.allow_between_waits(now_ns, sources) {
+                return self.poll_within(allowance, sources).0 | self.give_turn_if_due(now_ns);
+            }
         }
         self.poll_freely(sources)
     }

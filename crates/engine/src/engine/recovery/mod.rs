@@ -457,11 +457,11 @@ fn check_programs(
     let is_other = |process| config.other_programs.iter().any(|run| run.contains(&process));
     let reason = if let Some(rank) = missing.iter().find(|&&rank| is_other(group.process(rank))) {
         format!(
-            "rank {rank} ran another program than the spares, or had other libraries or arguments, another working directory or SHOAL_ROLE, so none can take its place"
+            "rank {rank} ran another program than the spares, or had other libraries, arguments or variables, another working directory or SHOAL_ROLE, so none can take its place"
         )
     } else if let Some(spare) = spares.iter().find(|&&spare| is_other(spare)) {
         format!(
-            "process {spare} runs another program than the last spare, or has other libraries or arguments, another working directory or SHOAL_ROLE; give all spares the same"
+            "process {spare} runs another program than the last spare, or has other libraries, arguments or variables, another working directory or SHOAL_ROLE; give all spares the same"
         )
     } else {
         return Ok(());

@@ -13,6 +13,8 @@
 //! entered, and need ask nobody. An initiator that is in a collective itself asks a process that it keeps waiting in
 //! another, which confirms only if it has not entered the first. A cycle through more collectives is not found.
 //!
+//! Any rank can end a wait by revoking. So in a program that would outlive that, the initiator goes on to query all other ranks.
+//!
 //! A confirmation travels behind all that its author has sent. So whoever was the first to stir after joining
 //! a deadlock probe that succeeds would have been woken by one that had stirred earlier still. There is none.
 
@@ -76,6 +78,10 @@ impl<F: Fabric> Engine<F> {
         if deadlock_probes.history != worker.requests.history() || idle_for < DEADLOCK_PROBE_DELAY {
             return false;
         }
+        // While a thread of the library's waits, the program may be computing.
+        if !worker.fabric.is_program_thread() {
+            return false;
+        }
         let is_suspicious = idle_for >= DEADLOCK_SUSPICION && worker.config.timeouts;
         let may_have_orphan = has_several && worker.health.anybody_spent;
         if (is_suspicious || may_have_orphan) && now >= deadlock_probes.next_at {
@@ -106,10 +112,10 @@ impl<F: Fabric> Engine<F> {
             && impasse.live_peers.first().is_none_or(|&peer| peer > self.worker.config.me);
         match impasse.collectives[..] {
             [] if impasse.orphan.is_some() || is_suspicious && (is_lowest || missed.is_some()) => {
-                Some(Clues { missed, awaited: None, is_final: impasse.orphan.is_none() })
+                Some(Clues { missed, awaited: None, is_final: impasse.orphan.is_none(), ..Clues::default() })
             }
             [awaited] if is_suspicious && missed.is_some() && impasse.live_peers.is_empty() => {
-                Some(Clues { missed, awaited: Some(awaited), is_final: true })
+                Some(Clues { missed, awaited: Some(awaited), is_final: true, ..Clues::default() })
             }
             _ => None,
         }
@@ -127,7 +133,9 @@ impl<F: Fabric> Engine<F> {
         clues: Clues,
     ) -> Option<BTreeSet<Process>> {
         // Whoever waits for a process that is finalizing has such a request, and may not know it yet.
-        if clues.is_final && (impasse.orphan.is_some() || self.worker.health.is_finalizing) {
+        if clues.is_final
+            && (impasse.orphan.is_some() || self.worker.health.is_finalizing && !clues.asks_bystanders)
+        {
             return None;
         }
         if initiator == self.worker.config.me {
@@ -137,9 +145,12 @@ impl<F: Fabric> Engine<F> {
                 Some(awaited) => Some([kept.filter(|_| impasse.collectives == [awaited])?.1].into()),
             };
         }
+        // By the time that bystanders are asked, the initiator's own collective is known never to end either.
+        let endless = [clues.missed, clues.awaited.filter(|_| clues.asks_bystanders)];
         let is_missed =
-            |&(id, call): &(CommId, u64)| clues.missed.is_some_and(|it| it.0 == id && it.1 <= call);
-        let is_absent = clues.awaited.is_none_or(|call| self.has_entered(call) == Some(false));
+            |&(id, call): &(CommId, u64)| endless.iter().flatten().any(|it| it.0 == id && it.1 <= call);
+        let is_absent =
+            clues.asks_bystanders || clues.awaited.is_none_or(|call| self.has_entered(call) == Some(false));
         (is_absent && !impasse.is_wide && impasse.collectives.iter().all(is_missed))
             .then(|| impasse.live_peers.clone())
     }
@@ -165,13 +176,28 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    fn warn_of_deadlock(&mut self) {
+    /// Says whether the program would outlive a revocation.
+    pub fn expect_revocations(&mut self, are_expected: bool) {
+        self.worker.health.deadlock_probes.expects_revocations = are_expected;
+    }
+
+    /// The ranks other than `peers` that may revoke.
+    fn bystanders(&self, peers: &BTreeSet<Process>) -> Vec<Process> {
+        let (config, health) = (&self.worker.config, &self.worker.health);
+        let may_revoke = health.deadlock_probes.expects_revocations;
+        let ranks = 0..if may_revoke { config.spare_processes().start } else { 0 };
+        ranks
+            .filter(|it| *it != config.me && !peers.contains(it) && !health.failed.contains_key(it))
+            .collect()
+    }
+
+    fn warn_of_deadlock(&mut self, way_out: &str) {
         let worker = &mut self.worker;
         if !std::mem::replace(&mut worker.health.deadlock_probes.has_warned, true) {
             let (me, node) =
                 (worker.config.me, &worker.config.node_names[worker.config.nodes.at(worker.config.me)]);
             worker.async_events.push_back(AsyncEvent::Warning(format!(
-                "rank {me} on node {node} and every rank that it waits for are waiting; that is a deadlock unless another thread calls MPI"
+                "rank {me} on node {node} and every rank that it waits for are waiting; that is a deadlock unless {way_out}"
             )));
         }
     }
@@ -218,11 +244,20 @@ impl<F: Fabric> Engine<F> {
             if joined.activity != activity {
                 return false;
             }
+            let is_proved =
+                joined.parent == Some(me) && joined.unconfirmed.is_empty() && joined.unasked.is_empty();
+            let clues = &mut deadlock_probe.clues;
+            if is_proved && joined.is_certain && clues.is_final && !clues.asks_bystanders {
+                (joined.unasked, clues.asks_bystanders) = (self.bystanders(&peers), true);
+                if !joined.unasked.is_empty() {
+                    self.warn_of_deadlock("another rank revokes the communicator");
+                }
+            }
             if joined.unconfirmed.is_empty() {
                 let rest = joined.unasked.len().saturating_sub(SURVEYED_PEERS);
                 let clues = Clues {
-                    awaited: deadlock_probe.clues.awaited.filter(|_| initiator == me),
-                    ..deadlock_probe.clues
+                    awaited: clues.awaited.filter(|_| initiator == me || clues.asks_bystanders),
+                    ..*clues
                 };
                 for peer in joined.unasked.drain(rest..) {
                     self.worker.send_answer(peer, CommId::JOB, &Answer::Query(name, clues));
@@ -241,7 +276,7 @@ impl<F: Fabric> Engine<F> {
         match (proof, impasse.orphan) {
             (Some(true), None) => return self.worker.config.timeouts,
             (Some(true), orphan) => self.give_up_if_hopeless(orphan),
-            (Some(false), None) => self.warn_of_deadlock(),
+            (Some(false), None) => self.warn_of_deadlock("another thread calls MPI"),
             _ => {}
         }
         false

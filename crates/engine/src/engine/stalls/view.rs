@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
+use shoal_agent::control::{Abort, Stall, StallQuery, Topic, View, Waits, decode};
 use shoal_plan::Rank;
 use shoal_wire::{Cause, CommId, Fabric, Failure, Process, RangeSet};
 
@@ -377,7 +377,11 @@ impl<F: Fabric> Engine<F> {
         }
         self.test_needed_links(stalled.iter().filter(|_| may_test).map(|(_, id, peers)| (*id, &peers[..])));
         let stall = if is_needed && may_test { self.worker.fabric.longest_stall() } else { None };
-        self.worker.health.report.stall = stall.map(|(peer, time)| (self.worker.node_of(peer), time));
+        self.worker.health.report.stall = stall.map(|(link, time)| Stall {
+            node: self.worker.node_of(link.peer),
+            time,
+            is_damaged: link.is_damaged,
+        });
         self.worker.health.report.waits = waits;
         self.worker.is_seeking_afar &= self.comms.values().any(|comm| comm.is_seeking());
         self.share_new_comm_errors();

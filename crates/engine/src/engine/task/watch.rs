@@ -20,6 +20,13 @@ impl<F: Fabric> Engine<F> {
         self.begin(CommId::ALONE, Work::Watch(Watch { buffer, sends }))
     }
 
+    /// Whether a buffered send's data has left. Its receive may then have ended, though the news of that is yet to come.
+    pub fn has_left(&self, send: Request) -> bool {
+        let requests = &self.worker.requests;
+        let comm = requests.pending_in(send).and_then(|id| self.comms.get(&id));
+        comm.is_none_or(|comm| comm.outgoing.has_left(requests, send))
+    }
+
     /// Moves short buffered sends to where the copies of standard ones wait, while there is room. Programs rely on that to
     /// detach a buffer before they receive. If such a message is then lost, finalizing fails.
     pub fn unload_buffer(&mut self, sends: impl Iterator<Item = Request>) {

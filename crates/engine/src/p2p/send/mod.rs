@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::FxHashSet;
 use shoal_plan::{Lane, Rank};
 use shoal_wire::{
-    At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Tag, matched_part,
+    At, Buffer, BufferGuard, Fabric, Failure, Frame, FromReceiver, FromSender, Header, Tag, matched_part,
 };
 
 use super::buffer_guard::guard_of;
@@ -119,6 +119,17 @@ impl<M: Clone> Message<M> {
 fn would_idle<F: Fabric>(worker: &Worker<F>) -> bool {
     let machine = &worker.config.machine;
     worker.requests.pending <= 2 || machine.link_bytes_per_ms < SLOW_LINK_BYTES_PER_MS
+}
+
+/// Tells the transport that a message's fragments have arrived, so that it lets go of them with no copy.
+fn acknowledge_fragments<F: Fabric>(worker: &mut Worker<F>, peer_table: &PeerTable, to: Rank, number: u64) {
+    let is_its_fragment = |header: &Header| match Frame::decode(header) {
+        Some(Frame::Sender(FromSender::Fragment { number: its, .. })) => {
+            its == number && header.comm() == peer_table.id
+        }
+        _ => false,
+    };
+    worker.fabric.note_received(peer_table.group.process(to), Lane::Bulk, &is_its_fragment);
 }
 
 /// A sender's state for one receiver: its credit, and its unfinished messages. A message is `held` while it lacks
@@ -630,6 +641,9 @@ impl<M: Clone> Outgoing<M> {
                 message.is_retracted = false;
                 let rest = message.head_bytes.max(offset)..bytes.min(message.data.bytes);
                 if rest.is_empty() {
+                    if message.awaits_receipt {
+                        acknowledge_fragments(worker, peer_table, from, number);
+                    }
                     return message.end(worker, Ok(Outcome::Done));
                 }
                 let is_short = message.is_remote && rest.end <= SHORT_RENDEZVOUS_BYTES;
@@ -861,6 +875,13 @@ impl<M: Clone> Outgoing<M> {
             message.mode = SendMode::Standard;
             message.buffer(worker);
         }
+    }
+
+    /// Whether all of a pending send's data has left, so that it only waits to hear of that.
+    pub fn has_left(&self, requests: &Requests, request: Request) -> bool {
+        let (to, number) = requests.message_of(request);
+        let message = self.outboxes.get(&to).and_then(|outbox| outbox.announced.get(&number));
+        message.is_some_and(|it| it.request == request && it.awaits_receipt)
     }
 
     /// The receiver of a pending send.

@@ -23,6 +23,8 @@ pub(crate) struct Clues {
     pub awaited: Option<(CommId, u64)>,
     /// It has no request whose peer has left. Nor may any that confirms, since that one's wait will end with the request's error.
     pub is_final: bool,
+    /// All that it waits for are stuck, and it now asks the other ranks, which could yet revoke.
+    pub asks_bystanders: bool,
 }
 
 /// The history of a process's requests, and its count of point-to-point frames. Neither changes while it is stuck.
@@ -63,6 +65,8 @@ pub(crate) struct DeadlockProbes {
     /// The history, if it has been so for [`DEADLOCK_SUSPICION`] and a probe is due.
     pub stale_history: Option<u64>,
     pub has_warned: bool,
+    /// The program would outlive a revocation, so any process that is not stuck may yet end a wait.
+    pub expects_revocations: bool,
 }
 
 impl DeadlockProbes {

@@ -238,7 +238,7 @@ impl Buffer {
             if subscripts == "FULL" { vec![":"; array.rank()] } else { syntax::split(subscripts, ',') };
         self.is_allocatable = array.has("ALLOCATABLE");
         self.is_whole_allocatable =
-            self.is_allocatable && list.iter().all(|it| *it == ":" || it.starts_with("::1"));
+            self.is_allocatable && list.iter().all(|it| [":", "::1", "::1_8"].contains(it));
         for subscript in list {
             let bounds = syntax::split(subscript, ':');
             let is_vector = bounds.len() == 1 && Self::read(subscript, scopes).is_none_or(|it| it.rank > 0);

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use crate::procedure::Procedure;
 use crate::syntax;
 
 /// With `uid`, each name ends in a number, as in `xD.4726`, which tells apart the variables of one name.
@@ -19,13 +20,25 @@ impl Code {
         })
     }
 
-    /// Whether it names no procedure of MPI's but those that suit wide integers, not even to pass it on.
-    pub fn suits_wide_integers(&self) -> bool {
+    /// Every name in it, as often as it occurs.
+    fn names(&self) -> Vec<String> {
         let unescaped = self.0.replace(r"\\", "").replace("\\\"", "");
         let outside_strings = unescaped.lines().flat_map(|line| line.split('"').step_by(2));
         let words = outside_strings.flat_map(|text| text.split(|letter| !syntax::is_in_name(letter)));
         let names = words.map(|word| word.split("D.").next().unwrap_or(word));
-        let mut calls = names.filter_map(|name| {
+        names.filter(|name| !name.is_empty()).map(str::to_owned).collect()
+    }
+
+    /// Whether it names a procedure with buffers other than in a call, as in `send => MPI_Send`.
+    pub fn takes_a_procedures_address(&self) -> bool {
+        let named = self.names().iter().filter_map(|name| Procedure::named(name)).count();
+        named > self.callees().filter_map(Procedure::named).count()
+    }
+
+    /// Whether it names no procedure of MPI's but those that suit wide integers, not even to pass it on.
+    pub fn suits_wide_integers(&self) -> bool {
+        let names = self.names();
+        let mut calls = names.iter().filter_map(|name| {
             ["mpi_", "pmpi_", "mpix_", "pmpix_"].iter().find_map(|it| name.strip_prefix(it))
         });
         calls.all(|it| it.ends_with("_sh8") || ["wtime", "wtick"].contains(&it))

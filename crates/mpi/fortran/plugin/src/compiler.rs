@@ -50,6 +50,11 @@ pub struct Compiler {
     has_bare_sizeof: bool,
     /// Whether it has `real(10)` and calls `MPI_Type_match_size`.
     matches_extended: bool,
+    /// Whether it may have `real(4)`, though a flag has widened the default reals.
+    has_single_reals: bool,
+    /// Whether it [takes a procedure's address](Code::takes_a_procedures_address), and its [count](tree::interoperable_declarations).
+    pub takes_address: bool,
+    pub interoperable_declarations: usize,
 }
 
 impl Compiler {
@@ -71,6 +76,9 @@ impl Compiler {
             of_modules: Descriptors::Native,
             has_bare_sizeof: false,
             matches_extended: false,
+            has_single_reals: false,
+            takes_address: false,
+            interoperable_declarations: 0,
         };
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
@@ -116,6 +124,10 @@ impl Compiler {
             Descriptors::Native | Descriptors::Wide => kinds.to_owned(),
             Descriptors::C => format!("{kinds}-c"),
             Descriptors::None => format!("{kinds}-a"),
+        };
+        let modules = match self.last("-std=") {
+            Some("f95" | "f2003") => format!("old-{modules}"),
+            _ => modules,
         };
         command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
         let is_kept = |option: &&Vec<OsString>| {
@@ -175,7 +187,11 @@ impl Compiler {
 
     /// The common blocks by which `blocks.c` tells the library what a call cannot show.
     fn marks(&self) -> impl Iterator<Item = &str> {
-        let all = [(self.has_bare_sizeof, "bare_sizeof"), (self.matches_extended, "matches_extended")];
+        let all = [
+            (self.has_bare_sizeof, "bare_sizeof"),
+            (self.matches_extended, "matches_extended"),
+            (self.has_single_reals, "single_reals"),
+        ];
         all.into_iter().filter_map(|(is_due, name)| is_due.then_some(name))
     }
 
@@ -225,7 +241,8 @@ impl Compiler {
         self.matches_extended = code.callees().any(|name| name.contains("mpi_type_match_size"))
             && tree::wide_kinds(&code.0) & EXTENDED != 0;
         let procedures = || code.callees().filter_map(Procedure::named);
-        if procedures().next().is_none() {
+        let may_mix_reals = self.last("-fdefault-real-8").is_some() && self.last("-freal-4-real-").is_none();
+        if procedures().next().is_none() && !may_mix_reals {
             return Ok(Some(Vec::new()));
         }
 
@@ -235,7 +252,7 @@ impl Compiler {
         let preprocessed = [&OUTPUTS[..], &["-cpp"]].concat();
         let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
         let mut parse_tree = dump(self.source(), &OUTPUTS)?;
-        if parse_tree.is_none() {
+        if parse_tree.is_none() && procedures().next().is_some() {
             for text in printable::of(&self.preprocessed_source(descriptors)?) {
                 fs::write(&copy, bytes_of(&text))?;
                 parse_tree = dump(&copy, &preprocessed)?;
@@ -244,7 +261,16 @@ impl Compiler {
                 }
             }
         }
+        self.has_single_reals = may_mix_reals
+            && parse_tree
+                .as_ref()
+                .is_none_or(|tree| ["(REAL 4", "(COMPLEX 4"].iter().any(|it| tree.contains(it)));
+        if procedures().next().is_none() {
+            return Ok(Some(Vec::new()));
+        }
         let parse_tree = parse_tree.unwrap_or_default();
+        self.takes_address = code.takes_a_procedures_address();
+        self.interoperable_declarations = tree::interoperable_declarations(&parse_tree);
         let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
         let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
         for call in &mut calls {

@@ -67,9 +67,13 @@ fn compile(mut compiler: Compiler, version: u32) -> io::Result<Infallible> {
 fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Option<Vec<Call>>)> {
     let are_right = |calls: &Vec<Call>| calls.iter().all(|it| it.errors(version).next().is_none());
     let native = compiler.calls(Descriptors::Native)?;
+    // A procedure that is handed on is called unseen, perhaps in another file. So both ends keep gfortran's own descriptors.
+    let interoperable_declarations = compiler.interoperable_declarations;
     if version >= verdict::FIRST_WITH_MENDED_DESCRIPTORS
+        && !compiler.takes_address
         && native.iter().flatten().any(Call::needs_c_descriptors)
         && let Some(calls) = compiler.calls(Descriptors::C)?.filter(are_right)
+        && compiler.interoperable_declarations == interoperable_declarations
     {
         return Ok((Descriptors::C, Some(calls)));
     }

@@ -20,11 +20,12 @@ enum Task {
 }
 
 /// The places where a call has a whole allocatable array, and no call of its procedure in the file has anything with gaps.
+/// The library checks that again, so a mistake here costs a refusal.
 pub fn mendable(call: &Call, all: &[Call]) -> Vec<usize> {
     let is_contiguous = |it: &Buffer| {
-        let is_whole =
-            !(it.has_gaps || it.is_section || it.is_pointer || it.is_handed_on) && it.name.is_none();
-        it.rank == 0 || !it.is_parts && !it.is_transposed && (it.is_whole_allocatable || is_whole)
+        let may_have_gaps =
+            it.has_gaps || it.is_pointer || it.is_handed_on || it.is_parts || it.name.is_some();
+        it.rank == 0 || !may_have_gaps && (it.is_whole_allocatable || !it.is_section)
     };
     let suits = |index: usize| {
         let mut same = all.iter().filter(|it| it.name == call.name);

@@ -62,6 +62,13 @@ pub fn wide_kinds(text: &str) -> Operands {
         .sum()
 }
 
+/// How many things are declared as interoperable with C, other than MPI's procedures that take C descriptors.
+/// With those, so is all that has the interface of one, as by `procedure(MPI_Send)`.
+pub fn interoperable_declarations(tree: &str) -> usize {
+    let is_other = |symbol: &&str| !symbol.lines().next().is_some_and(|head| head.contains("_cdesc'"));
+    tree.split("symtree: ").filter(is_other).map(|symbol| symbol.matches("C_INTEROP").count()).sum()
+}
+
 #[derive(Default)]
 struct Reader<'a> {
     unset_arrays: HashSet<&'a str>,

@@ -98,6 +98,7 @@ fn cost(Problem { layout, call, machine }: &Problem) -> Cost {
         let (hops, bytes) = (if far > 0 { 1 + doublings } else { 0 }, far * call.bytes);
         cost.time_ns += hops * machine.hop_ns + (1 + doublings) * near_ns + combine_ns;
         cost.time_ns += machine.link_ns(bytes) + machine.socket_ns(far, bytes, far);
+        cost.peers = (cost.peers + far).min(layout.nodes() - 1);
         (cost.hops, cost.link_bytes) = (cost.hops + hops, cost.link_bytes + bytes);
     }
     cost

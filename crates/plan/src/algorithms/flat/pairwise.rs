@@ -88,5 +88,5 @@ fn cost(
     let link_ns = machine.shared_link_ns(peers, link_bytes);
     let idle_ns = if machine.has_fast_link() { 0 } else { link_ns / SLOW_IDLE_ONE_IN };
     let start_ns = hops * machine.hop_ns + 2 * machine.node_barrier_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + side_by_side_ns(link_ns, cores_ns) + idle_ns }
+    Cost { hops, link_bytes, peers, time_ns: start_ns + side_by_side_ns(link_ns, cores_ns) + idle_ns }
 }

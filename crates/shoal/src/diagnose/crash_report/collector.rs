@@ -51,7 +51,6 @@ pub struct Case {
 
 enum Stage {
     Asking { arbiter: Node },
-    Refused,
     Hearing { rank_states: FxHashMap<Node, RankState>, last_answer: Duration },
     Closed { findings: String },
 }
@@ -74,8 +73,6 @@ impl Collector {
                     case.enter(Stage::Asking { arbiter: next });
                 }
             }
-            // Whoever had the floor has not used it.
-            Stage::Refused if has_lasted(TERM) => case.enter(Stage::Asking { arbiter: first_arbiter }),
             Stage::Hearing { last_answer, .. }
                 if has_lasted(HEARING_TIME.min(LULL_TIME + 3 * last_answer / plea.leisure)) =>
             {
@@ -119,7 +116,6 @@ impl Collector {
             &Stage::Asking { arbiter } => {
                 self.send(holder, arbiter, Note::AskForFloor { term: plea.leisure * TERM })
             }
-            Stage::Refused => {}
             Stage::Hearing { rank_states, .. } => {
                 let nodes = 0..self.directory.nodes().len();
                 for node in nodes.filter(|node| !rank_states.contains_key(node)).collect::<Vec<_>>() {
@@ -149,9 +145,15 @@ impl Collector {
                 self.send(holder, from, Note::Testify(RankState::gather(&self.slots, culprit).into()));
             }
             Note::Said => _ = self.leases.take(Right::Said, self.directory.size(), SAID_TIME),
+            // If the floor is not used, the case begins again when this has lapsed.
+            Note::Ruling { is_granted: false } => {
+                if self.case.take_if(|case| matches!(case.stage, Stage::Asking { .. })).is_some() {
+                    self.leases.take(Right::Refused, from, Duration::ZERO);
+                }
+            }
             answer => {
                 let Some(mut case) = self.case.take() else { return };
-                let has_moved_on = self.take_answer(&mut case, from, answer);
+                let has_moved_on = self.take_answer(holder, &mut case, from, answer);
                 self.case = Some(case);
                 if has_moved_on {
                     self.act(holder);
@@ -161,17 +163,17 @@ impl Collector {
     }
 
     /// Returns whether the case has entered another stage.
-    fn take_answer(&self, case: &mut Case, from: Node, answer: Note) -> bool {
+    fn take_answer(&self, holder: &Driver, case: &mut Case, from: Node, answer: Note) -> bool {
         match (&mut case.stage, answer) {
-            (&mut Stage::Asking { arbiter }, Note::Ruling { is_granted }) if arbiter == from => {
-                let hearing =
-                    Stage::Hearing { rank_states: FxHashMap::default(), last_answer: Duration::ZERO };
-                case.enter(if is_granted { hearing } else { Stage::Refused });
+            (Stage::Asking { .. }, Note::Ruling { .. }) => {
+                case.enter(Stage::Hearing { rank_states: FxHashMap::default(), last_answer: Duration::ZERO });
             }
             (Stage::Hearing { rank_states, last_answer }, Note::Testify(rank_state)) => {
                 rank_states.entry(from).or_insert(*rank_state);
                 *last_answer = case.since.elapsed();
-                if rank_states.len() < self.directory.occupied().count() {
+                let is_awaited =
+                    |node| !rank_states.contains_key(&node) && holder.agent().is_node_heard(node);
+                if self.directory.occupied().any(is_awaited) {
                     return false;
                 }
                 self.close(case);

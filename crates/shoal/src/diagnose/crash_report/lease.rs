@@ -16,6 +16,8 @@ pub enum Right {
     /// The right to report for the job, as far as this node is its arbiter. It is held by a node, not a
     /// process.
     Floor,
+    /// Held by the arbiter that has said that another node has the floor.
+    Refused,
     /// Held by whoever has reported. The job's size stands for any process of another node.
     Said,
     /// The right to report for evicted processes. It is separate because the job goes on, and may yet need a
@@ -31,7 +33,7 @@ pub enum Right {
 pub struct Leases(Region);
 
 impl Leases {
-    pub const BYTES: usize = 5 * size_of::<u64>();
+    pub const BYTES: usize = 6 * size_of::<u64>();
 
     pub fn new(memory: Region) -> Self {
         Self(memory)

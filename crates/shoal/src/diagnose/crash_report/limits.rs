@@ -14,12 +14,16 @@ pub const LULL_TIME: Duration = Duration::from_millis(50);
 /// How long a reporter that is no longer heard from keeps its place and the floor.
 pub const TERM: Duration = Duration::from_millis(500);
 
-/// After this a process reports for itself, unless somebody has.
+/// After this a process reports for itself, unless somebody has, or has the floor.
 pub const CRASH_REPORT_TIME: Duration = Duration::from_millis(900);
 
 /// The times above apply after a silence, which has used up most of the 10 s. Otherwise they are multiplied
 /// by this.
 pub const LEISURE: u32 = 6;
+
+/// After a silence they grow once for every so many nodes, up to that. The arbiter and the reporter each deal with every
+/// node, and a limit that they miss gives a report for each. No limit is reached while they are alive and quick.
+pub const NODES_PER_LEISURE: usize = 16;
 
 /// A call that took this long counts as a silence, whatever ended it.
 pub const LONG_CALL_TIME: Duration = Duration::from_secs(5);

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use shoal_wire::{CommId, Process};
 
 use super::lease::{Leases, Right};
-use super::limits::{CRASH_REPORT_TIME, LEISURE, LONG_CALL_TIME, ROUND_TIME, SAID_TIME, TERM};
+use super::limits::{
+    CRASH_REPORT_TIME, LEISURE, LONG_CALL_TIME, NODES_PER_LEISURE, ROUND_TIME, SAID_TIME, TERM,
+};
 use super::{Complaint, Plea};
 use crate::FailureKind;
 use crate::control::ControlQueues;
@@ -33,7 +35,7 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) -> bool 
     let (mut reporter, was_evicted) = (Reporter::new(&mut locked, complaint), locked.is_excluded());
     locked.end();
     if !is_outcast && !was_evicted {
-        return reporter.speak(complaint.headline) && reporter.plea.leisure == LEISURE;
+        return reporter.speak(complaint.headline) && !reporter.is_late;
     }
     let is_first = reporter.leases.take(Right::Outcast, reporter.me, TERM);
     if is_first {
@@ -45,23 +47,26 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) -> bool 
 struct Reporter {
     me: Process,
     plea: Plea,
+    is_late: bool,
     leases: Leases,
     queues: ControlQueues,
 }
 
 impl Reporter {
     fn new(engine: &mut RealEngine, complaint: &Complaint) -> Self {
+        let is_late = is_late(engine);
+        let by_size = engine.config().node_names.len().div_ceil(NODES_PER_LEISURE) as u32;
         let plea = Plea {
             culprit: complaint.failure.and_then(|failure| failure.culprit()),
             is_absent: complaint.failure.is_some_and(|failure| failure.kind == FailureKind::ProcessFailed),
-            leisure: if is_late(engine) { 1 } else { LEISURE },
+            leisure: if is_late { by_size.min(LEISURE) } else { LEISURE },
         };
         let call_kind = if complaint.failure.is_some() { CallKind::Fail } else { CallKind::Abort };
         let (me, first_request) = (engine.config().me, engine.requests_made());
         let fabric = engine.fabric();
         let mut ticket = fabric.recorder().enter(call_kind, CommId::JOB, first_request);
         fabric.recorder().wait(&mut ticket);
-        Self { me, plea, leases: fabric.leases(), queues: fabric.heartbeat().queues() }
+        Self { me, plea, is_late, leases: fabric.leases(), queues: fabric.heartbeat().queues() }
     }
 
     fn speak(&mut self, headline: &str) -> bool {
@@ -77,13 +82,17 @@ impl Reporter {
     }
 
     fn await_findings(&mut self) -> Option<String> {
-        let start = Instant::now();
+        let mut start = Instant::now();
         let accept = |delivery| if let Delivery::Findings(text) = delivery { Some(text) } else { None };
         while start.elapsed() < self.scaled(CRASH_REPORT_TIME) {
             // Even once the report is printed, this process stays: the job should end with the reporter's
             // status.
             let is_said = self.leases.is_held(Right::Said, SAID_TIME);
-            if is_said || !self.leases.take(Right::Reporter, self.me, self.scaled(TERM)) {
+            let is_refused = !is_said && self.leases.is_held(Right::Refused, self.scaled(TERM));
+            if is_refused {
+                start = Instant::now();
+            }
+            if is_said || is_refused || !self.leases.take(Right::Reporter, self.me, self.scaled(TERM)) {
                 thread::sleep(self.scaled(ROUND_TIME));
             } else if let Some(text) =
                 ask(&mut self.queues, &Request::CrashReport(self.plea), ROUND_TIME, accept)

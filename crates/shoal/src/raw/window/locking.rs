@@ -14,6 +14,7 @@ use super::command::{Command, Verb};
 use super::cycles::{RETRY_PERIOD, Waiting};
 use super::locks::{Access, Refusal};
 use super::{Window, locked};
+use crate::FailureKind;
 use crate::raw::action::whole;
 use crate::raw::{Action, Comm, Request, Result};
 
@@ -54,11 +55,15 @@ impl Window {
         Ok(())
     }
 
+    fn check_lockable(&self) -> Result<()> {
+        self.comm.runtime.with(|engine| engine.check_window(self.comm.comm, "locking a window"))
+    }
+
     pub(super) fn lock_on_node(&self, locks: Range<usize>, access: Access) -> Result<()> {
         let (mut bid, mut crowd, mut waiting) = (self.locks.bid(locks, access), None, None);
         let (mut watch, mut others) = (None::<Watch>, Vec::<Watch>::new());
         loop {
-            self.comm.runtime.with(|engine| engine.check_window(self.comm.comm, "locking a window"))?;
+            self.check_lockable()?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
             let refusal = bid.refusal(obstacle);
             if refusal.has_several_readers() {
@@ -89,18 +94,29 @@ impl Window {
         let verb = if access == Access::Shared { Verb::LockShared } else { Verb::LockExclusive };
         let (mut refusal, mut waiting) = (Refusal::default(), None);
         let (start, mut watch, mut crowd) = (Instant::now(), None::<Watch>, None);
+        // A holder may give up the lock and leave between two tries. So its loss counts only if it is then still in the way.
+        let mut lost_holder = None;
         loop {
             refusal = self.ask(target, verb, refusal.ticket.as_bytes())?;
             let Some(rank) = refusal.obstacle() else { return Ok(()) };
+            if let Some((_, failure)) = lost_holder.take().filter(|&(holder, _)| holder == rank) {
+                return Err(failure);
+            }
             waiting.get_or_insert_with(|| Waiting::new(self)).note_refusal(target, refusal)?;
             if refusal.has_several_readers() {
                 crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
             }
             watch.take_if(|watch| watch.rank != Some(rank));
             let next_try = Instant::now() + (start.elapsed() / PAUSE_DIVISOR).min(RETRY_PERIOD);
-            watch
-                .get_or_insert_with(|| Watch::new(&self.comm, Some(rank)))
-                .wait_until(|| Instant::now() >= next_try)?;
+            let holder = watch.get_or_insert_with(|| Watch::new(&self.comm, Some(rank)));
+            match holder.wait_until(|| Instant::now() >= next_try) {
+                Err(failure)
+                    if failure.kind == FailureKind::ProcessFailed && self.check_lockable().is_ok() =>
+                {
+                    lost_holder = Some((rank, failure))
+                }
+                outcome => outcome?,
+            }
         }
     }
 

@@ -272,6 +272,7 @@ impl Window {
 
     /// Like [`wait`](Self::wait), but `None` if that would take time.
     pub fn test(&self, exposure: Request) -> Option<Result<()>> {
+        self.comm.runtime.outwait_lapse(|engine| exposure.0.is_none_or(|it| engine.is_complete(it)));
         self.comm
             .runtime
             .poll(|engine| exposure.take(engine))

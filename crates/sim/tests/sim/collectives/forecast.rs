@@ -70,7 +70,8 @@ fn a_paced_sender_keeps_a_shaper_s_burst_out_of_the_switch_s_queue() {
 /// `halos` is how many of each step's halo messages count as filling a node's link.
 fn assert_unnoticed(network: Network, nodes: usize, block_bytes: usize, halo_bytes: usize, halos: usize) {
     let hardware = Hardware { network, has_priorities: true, ..switched(312_500) };
-    let model = Model { computing: Duration::from_micros(300), spread_percent: 5, halo_bytes };
+    let model =
+        Model { computing: Duration::from_micros(300), spread_percent: 5, halo_bytes, ..Model::default() };
     let beside = Trial { model, ..trial(&vec![4; nodes], hardware, Some(transpose(block_bytes)), Some(MIN)) };
     let alone = Trial { transpose: None, limit: Duration::from_millis(20), ..beside.clone() }.run(1);
     let beside = beside.run(1);
@@ -90,6 +91,27 @@ fn a_step_that_computes_hardly_notices_a_transpose_that_fills_the_link() {
 #[test]
 fn a_step_with_long_halos_hardly_notices_a_transpose_that_fills_a_shaped_link() {
     assert_unnoticed(Network::Testbed, 6, 256 << 10, 4096, 10);
+}
+
+/// Beside steps that leave it no room, a transpose has a sixteenth of the time, and some of that is lost.
+fn assert_least_share(sizes: &[usize], hardware: Hardware, model: Model) {
+    let alone = trial(sizes, hardware, Some(transpose(2 << 20)), None);
+    let (model, limit) =
+        (Model { has_only_halos: true, ..model }, 100 * alone.run(1).transposed_at().unwrap());
+    let beside = Trial { model, limit, step: Some(MIN), ..alone }.run(1);
+    assert!(beside.transposed_at().is_some(), "it has not ended after {limit:?}");
+}
+
+#[test]
+fn a_transpose_ends_beside_halos_that_fill_the_link() {
+    let hardware = Hardware { latency: Duration::from_micros(20), has_one_queue: true, ..switched(125_000) };
+    assert_least_share(&[2, 2], hardware, Model { halo_bytes: 32_000, ..Model::default() });
+}
+
+#[test]
+fn a_transpose_ends_beside_a_rank_that_never_waits() {
+    let [computing, lag] = [400, 100].map(Duration::from_micros);
+    assert_least_share(&[4], main_cluster(), Model { computing, lag, halo_bytes: 1024, ..Model::default() });
 }
 
 #[test]

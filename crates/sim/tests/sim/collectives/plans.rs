@@ -215,6 +215,40 @@ fn long_allgathers_are_exact_in_chunks_among_hundreds_of_nodes() {
     }
 }
 
+/// Each call has more pieces than strands, so that some strand takes a second turn.
+#[test]
+fn long_reductions_and_broadcasts_are_exact_in_pieces_among_hundreds_of_nodes() {
+    let (mut rng, mut cases) = (Rng::with_seed(7), Vec::new());
+    let sizes = Vec::from_iter((0..263).map(|node| 1 + node % 3));
+    for layout in [Layout::block(&sizes), Layout::cyclic(&sizes)].map(Arc::new) {
+        let (root, reduction) = (rng.usize(..layout.size()), Operator::Mix.reduction());
+        let scanned_bytes = if layout.is_block() { 100_000 } else { 4_000 };
+        for (algorithm, collective, bytes) in [
+            ("halving", Collective::Allreduce(reduction), 400_000),
+            ("halving", Collective::Reduce { root, reduction }, 400_000),
+            ("halving", Collective::ReduceScatter(reduction), 400_000),
+            ("halving", Collective::Broadcast { root }, 700_000),
+            ("exchange", Collective::Allreduce(Operator::Sum.reduction()), 200_000),
+            ("exchange", Collective::Scan { reduction, is_exclusive: layout.is_block() }, scanned_bytes),
+        ] {
+            let call = call_of_about(collective, bytes / collective.element_bytes(), layout.size(), &mut rng);
+            cases.push((algorithm, Case::of(layout.clone(), call).in_place(|| rng.bool())));
+        }
+    }
+    cases.into_par_iter().for_each(|(algorithm, case)| {
+        let pieces = |name: &str| name.split_once(",chunks=").map_or(0, |(_, count)| count.parse().unwrap());
+        let [apart, in_place] = [false, true].map(|in_place| {
+            let all = candidates(&case.layout, &case.calls[0].clone().in_place(in_place), &case.machine);
+            let long = all.into_iter().filter(|it| it.answers_to(algorithm) && pieces(&it.name) > 4);
+            long.min_by_key(|it| pieces(&it.name))
+                .unwrap_or_else(|| panic!("no {algorithm} in pieces for {case}"))
+        });
+        let plan = |(rank, call): (usize, &Call)| if call.in_place { &in_place } else { &apart }.plan(rank);
+        let plans = Vec::from_iter(case.calls.iter().enumerate().map(plan));
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails for {case}\n{flaw}", apart.name));
+    });
+}
+
 /// In the second layout, half of the ranks are in order, so some values cover several ranks' shares.
 #[test]
 fn small_calls_are_exact_where_a_node_divides_the_work_on_scattered_ranks() {

@@ -52,6 +52,11 @@ fn every_promise_holds_for_windows_users_operations_and_rollbacks() {
 }
 
 #[test]
+fn every_promise_holds_while_one_lane_overtakes_the_other() {
+    all_pass(faults::FIRST_WITH_A_LAGGING_LANE, SEEDS / 10);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
@@ -80,9 +85,8 @@ fn no_call_takes_a_minute_though_it_makes_many_round_trips_on_a_lossy_link() {
     assert!(slow.is_empty(), "these seeds are slow: {slow:?}");
 }
 
-/// A known issue: see journal/bugs/damage-behind-a-pause.md. Once it is mended, expect no panic.
+/// See journal/bugs/damage-behind-a-pause.md.
 #[test]
-#[should_panic(expected = "the pause put off the error")]
 fn damage_is_an_error_in_time_though_its_sender_pauses() {
     let late = failing_for("after it was due", &[32_318]);
     assert!(damage_is_in_time(Duration::ZERO), "it is late even with no pause");
@@ -104,16 +108,12 @@ fn an_error_is_in_time_though_a_second_link_stops_during_the_detour() {
     replay(5_000_731_046_757);
 }
 
-/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "after it was due")]
 fn an_error_is_in_time_though_a_node_pauses_behind_a_link_that_drops_large_packets() {
     replay(5_500_734_028_179);
 }
 
-/// A known issue: see journal/closing-cases-and-seeds.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a vote took")]
 fn a_vote_is_in_time_through_a_series_of_partitions() {
     replay(9_500_731_046_199);
 }

@@ -122,6 +122,107 @@ fn a_short_cut_and_then_a_short_pause_of_one_end_give_no_error() {
     assert_eq!(errors(&[1; 5], &faults), [None; 5]);
 }
 
+/// TCP does not pass between two racks for 5 s. As that heals, some processes pause for 5 s.
+fn a_stall_heals_and_then_comes_a_pause_of(processes: &[usize]) {
+    let set_holes = |it: &mut Simulation, are_open| {
+        for (a, b) in [(0, 2), (0, 3), (1, 2), (1, 3)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
+            if are_open { it.open_black_hole(a, b) } else { it.close_black_hole(a, b) }
+        }
+    };
+    let set_paused =
+        |it: &mut Simulation, is_paused| processes.iter().for_each(|&each| it.set_paused(each, is_paused));
+    let faults: [Fault; 4] = [
+        (0, &|it| set_holes(it, true)),
+        (5000, &|it| set_paused(it, true)),
+        (5000, &|it| set_holes(it, false)),
+        (10_000, &|it| set_paused(it, false)),
+    ];
+    assert_eq!(errors(&[2; 4], &faults), [None; 8], "the stall and the pause were added up");
+}
+
+#[test]
+fn a_stall_that_has_healed_is_not_added_to_a_pause_of_a_rank() {
+    (0..8).for_each(|process| a_stall_heals_and_then_comes_a_pause_of(&[process]));
+}
+
+/// A known issue: see journal/stalled-machines.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "added up")]
+fn nor_to_one_of_its_whole_node() {
+    a_stall_heals_and_then_comes_a_pause_of(&[2, 3]);
+}
+
+#[test]
+fn a_node_that_wakes_to_slow_round_trips_gives_no_error() {
+    for (stall_ms, latency_ms) in [(4000, 600), (4700, 350), (6000, 200)] {
+        let faults: [Fault; 4] = [
+            (0, &|it| it.set_stalled(1, true)),
+            (stall_ms, &|it| it.set_latency(Duration::from_millis(latency_ms))),
+            (stall_ms, &|it| it.set_stalled(1, false)),
+            (15_000, &|it| it.set_latency(Duration::from_millis(1))),
+        ];
+        assert_eq!(errors(&[1; 4], &faults), [None; 4], "after a stall of {stall_ms} ms");
+    }
+}
+
+#[test]
+fn when_a_node_loses_large_packets_and_is_away_for_some_of_that_time() {
+    type Absence = fn(&mut Simulation, bool);
+    let absences: [Absence; 3] = [
+        |it, is_away| it.set_paused(0, is_away),
+        |it, is_away| it.set_stalled(0, is_away),
+        |it, is_away| (1..3).for_each(|node| it.set_cut(0, node, is_away)),
+    ];
+    for (set_away, away_ms) in absences.into_iter().flat_map(|it| (1..=6).map(move |s| (it, 1000 * s))) {
+        let spoil = |it: &mut Simulation| {
+            [(0, 1), (0, 2), (1, 0), (2, 0)].into_iter().for_each(|(from, to)| it.limit_size(from, to))
+        };
+        let faults: [Fault; 3] =
+            [(0, &spoil), (0, &|it| set_away(it, true)), (away_ms, &|it| set_away(it, false))];
+        assert_in_time(&errors(&[1; 3], &faults), &[1, 2], away_ms);
+    }
+}
+
+/// A known issue: see journal/stalled-machines.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "with the last fault after")]
+fn also_if_it_wakes_to_slow_round_trips() {
+    let faults: [Fault; 4] = [
+        (0, &|it| {
+            (1..3).for_each(|node| [(0, node), (node, 0)].into_iter().for_each(|(a, b)| it.limit_size(a, b)))
+        }),
+        (0, &|it| it.set_paused(0, true)),
+        (0, &|it| it.set_latency(Duration::from_millis(300))),
+        (6000, &|it| it.set_paused(0, false)),
+    ];
+    assert_in_time(&errors(&[1; 3], &faults), &[1, 2], 6000);
+}
+
+#[test]
+fn when_a_link_has_no_way_round_and_one_end_stalls_for_a_while() {
+    for (start_ms, end_ms) in [(0, 3000), (0, 6000), (1000, 7000), (3000, 5000), (3000, 9000), (6000, 9000)] {
+        let faults: [Fault; 4] = [
+            (0, &|it| it.refuse_relays()),
+            (0, &|it| it.set_cut(1, 2, true)),
+            (start_ms, &|it| it.set_stalled(2, true)),
+            (end_ms, &|it| it.set_stalled(2, false)),
+        ];
+        assert_in_time(&errors(&[1; 5], &faults), &[0, 1, 3, 4], end_ms);
+    }
+}
+
+#[test]
+fn a_link_is_gone_round_though_one_end_stalls_for_a_while() {
+    for (start_ms, end_ms) in [(0, 3000), (0, 6000), (1000, 5000), (1000, 7000), (2000, 6000)] {
+        let faults: [Fault; 3] = [
+            (0, &|it| it.set_cut(1, 2, true)),
+            (start_ms, &|it| it.set_stalled(2, true)),
+            (end_ms, &|it| it.set_stalled(2, false)),
+        ];
+        assert_eq!(errors(&[1; 5], &faults), [None; 5], "from {start_ms} to {end_ms} ms");
+    }
+}
+
 fn set_observers_paused(simulation: &mut Simulation, is_paused: bool) {
     (0..2).for_each(|process| simulation.set_paused(process, is_paused));
 }

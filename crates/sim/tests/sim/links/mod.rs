@@ -9,4 +9,5 @@ mod poor_networks;
 mod long {
     mod broken_while_computing;
     mod damage;
+    mod stalled_machines;
 }

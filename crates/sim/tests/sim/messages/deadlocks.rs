@@ -293,3 +293,33 @@ fn waits_that_a_computing_rank_ends_are_no_deadlock_however_long() {
         assert!(errors.is_empty(), "{errors:?}");
     }
 }
+
+#[test]
+fn in_a_program_that_may_revoke_a_deadlock_needs_every_rank_to_be_stuck_or_finalizing() {
+    let (errors, _) = endings(0, async |caller, [world, _]| {
+        caller.with(|engine| engine.expect_revocations(true));
+        if caller.me() == 2 {
+            caller.compute(60 * SECOND).await;
+            caller.with(|engine| engine.revoke(world));
+            return Ok(());
+        }
+        take(caller, world, 1 - caller.me()).await
+    });
+    assert!(errors.len() == 2 && errors.iter().all(|it| it.contains("revoke")), "{errors:?}");
+    for way in 0..4 {
+        let (errors, first_at) = endings(0, async |caller, comms @ [world, _]| {
+            caller.with(|engine| engine.expect_revocations(true));
+            match (way, caller.me()) {
+                (0, me) => take(caller, world, (me + 1) % 3).await,
+                (1, 2) => Ok(()),
+                (2, 2) => meet(caller, world).await,
+                (3, me) => meet(caller, comms[me % 2]).await,
+                (_, me) => take(caller, world, 1 - me).await,
+            }
+        });
+        assert!(
+            first_at < 30 * SECOND && errors[0].contains("deadlock"),
+            "{way}: {errors:?} at {first_at:?}"
+        );
+    }
+}

@@ -8,6 +8,7 @@ mod deadlines;
 mod deadlocks;
 mod freed_receives;
 mod idle_receives;
+mod lanes;
 mod long_halos;
 mod matching;
 mod ordering;

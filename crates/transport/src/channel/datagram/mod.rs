@@ -280,10 +280,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     /// See [`Transport::note_received`](shoal_wire::Transport::note_received). It spares datagrams that go only one way
-    /// their acknowledgements.
-    pub fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
-        self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
-            if channel.connection.as_ref().is_some_and(|open| open.datagrams.skipped > 0)
+    /// their acknowledgements, and bulk frames that were sent in place their copies.
+    pub fn note_received(&mut self, peer: Process, lane: Lane, picks: &dyn Fn(&Header) -> bool) {
+        self.update(Route { peer, lane }, |channel, cx| {
+            if channel
+                .connection
+                .as_ref()
+                .is_some_and(|open| lane == Lane::Bulk || open.datagrams.skipped > 0)
                 && let Some(index) = { channel.outbox.headers().rposition(|header| picks(&header)) }
             {
                 channel.take_ack(cx, channel.outbox.first.wrapping_add(index as u32 + 1), false);

@@ -76,10 +76,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             .checked_sub(1)
             .filter(|&it| it < SWEEP_CHECKS)
             .and_then(|it| others.chunks(width).nth(it));
-        likeliest
-            .into_iter()
-            .chain(sweep.into_iter().flatten().copied().filter(|&it| Some(it) != likeliest))
-            .collect()
+        let is_worth_trying = |&it: &usize| Some(it) != likeliest && self.cx.reach().silence_of(it).is_none();
+        likeliest.into_iter().chain(sweep.into_iter().flatten().copied().filter(is_worth_trying)).collect()
     }
 
     /// Something other than the network has kept a check from passing.

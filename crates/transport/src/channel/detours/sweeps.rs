@@ -129,7 +129,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         {
             return;
         }
-        let Some((peer, _)) = self.longest_stall().filter(|&(_, stall)| stall >= SWEEP_AFTER) else { return };
+        let stall = self.longest_stall().filter(|&(_, stall)| stall >= SWEEP_AFTER);
+        let Some(peer) = stall.map(|(link, _)| link.peer).filter(|&it| self.cx.reach().silence(it).is_none())
+        else {
+            return;
+        };
         let (directory, living) = (self.cx.directory.clone(), self.living_nodes());
         let ends = [self.cx.me, peer].map(|end| directory.node_of(end));
         let order: Vec<_> = scattered(ends[0], living.len()).collect();

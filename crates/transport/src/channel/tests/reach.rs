@@ -12,7 +12,8 @@ impl Job {
         for _ in 0..time.as_millis() / 100 {
             self.members[0].channels.check_reach();
             self.run_for(ms(100));
-            let is_cut_off = self.members[0].channels.cx.reach().is_cut_off(self.now());
+            let is_cut_off =
+                self.members[0].channels.cx.reach().checks(self.now()) == shoal_agent::Checks::Failing;
             latest = if is_cut_off { latest + ms(100) } else { Duration::ZERO };
             longest = longest.max(latest);
         }

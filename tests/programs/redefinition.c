@@ -1,0 +1,4 @@
+/* Stands for PnetCDF, in parallel_history.c. */
+int ncmpi_redef(int id) {
+    return id;
+}
