@@ -233,7 +233,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.review_attempts();
         self.carry_over_time_on_detours();
         let want = |it: &Channel<_>| Some((it.want(&self.cx)?, it.watchdog.searched_at, it.route));
-        let mut wants: Vec<_> = self.channels.values().filter_map(|channel| want(channel)).collect();
+        let mut wants: Vec<_> = self.awake_channels().filter_map(want).collect();
         for peer in self.peers_behind_busy_relays() {
             self.excuse_wait_for_relay(peer, |_| true);
             // More trials would only add to its work.
@@ -259,7 +259,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn carry_over_time_on_detours(&mut self) {
         let (cx, relayed_since) = (&self.cx, &mut self.detours.relayed_since);
         relayed_since.retain(|&node, _| SharedAdvice(cx.directory.path_word(node)).get().is_detour());
-        for channel in self.channels.values_mut().filter(|channel| !channel.is_stuck()) {
+        for route in &self.awake {
+            let Some(channel) = self.channels.get_mut(route).filter(|it| !it.is_stuck()) else { continue };
             let Some(open) = channel.connection.as_mut().filter(|open| open.path.is_relayed()) else {
                 continue;
             };

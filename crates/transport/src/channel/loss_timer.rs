@@ -52,6 +52,11 @@ impl LossCount {
         self.counted += more;
         more as u32
     }
+
+    /// Whether further ticks with so many `missing` would change nothing.
+    pub fn is_settled(&self, missing: i64) -> bool {
+        self.recent == [missing; LOSS_TICKS]
+    }
 }
 
 impl<L, C> Context<L, C> {

@@ -262,6 +262,10 @@ pub struct Channels<L: Link, C> {
     tunnels: Tunnels<L::Stream>,
     link_tests: LinkTests,
 
+    /// The channels that ticks visit. The rest are dormant.
+    awake: BTreeSet<Route>,
+    /// Whether frames are read without a tick to see to that.
+    is_watched: bool,
     last_tick: Duration,
     next_tick: Option<Duration>,
     is_ticking_often: bool,
@@ -347,6 +351,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             pending_accepts: BTreeMap::new(),
             accepts: 0,
             answered_trials: FxHashMap::default(),
+            awake: BTreeSet::new(),
+            is_watched: false,
             last_tick: Duration::ZERO,
             next_tick: None,
             is_ticking_often: false,
@@ -450,7 +456,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && !it.is_crowded(&self.cx)
                 && !it.has_only_envelopes()
         };
-        let channels = self.channels.values().filter(|it| is_in_doubt(it));
+        let channels = self.awake_channels().filter(|it| is_in_doubt(it));
         let doubts = self.link_tests.doubts().filter(|(link, _)| !self.cx.traffic(link.peer).has_queue());
         let link = |it: &Channel<_>| BrokenLink { peer: it.route.peer, is_damaged: it.watchdog.is_damaged() };
         let stalls = channels.map(|it| (link(it), it.watchdog.stall)).chain(doubts);
@@ -684,7 +690,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             is_complete &= channel.outbox.is_empty() || channel.has_only_envelopes();
             *self.forgotten.entry(channel.route.peer) = true;
         }
-        self.counts = ConnectionCounts::default();
+        (self.counts, self.awake) = Default::default();
         self.close_detours();
         self.cx.link.finish();
         is_complete

@@ -90,6 +90,8 @@ pub(super) struct Channel<S> {
     pub idle: Duration,
     /// How long ago the channel last left the queue for the table.
     pub time_in_table: Duration,
+    /// Since when ticks have passed the channel over, by the running time.
+    pub dormant_since: Option<Duration>,
     pub received: u32,
     own_generation: u32,
     peer_generation: u32,
@@ -124,6 +126,7 @@ impl<S> Channel<S> {
             last_use: 0,
             idle: Duration::ZERO,
             time_in_table: Duration::ZERO,
+            dormant_since: Some(Duration::ZERO),
             received,
             own_generation,
             peer_generation,
@@ -171,10 +174,40 @@ impl<S> Channel<S> {
             || self.connection.as_ref().map_or(!self.outbox.is_empty(), is_waiting)
     }
 
-    /// Whether ticks have anything to do for the channel.
+    /// Whether anything is unacknowledged, either way.
     #[inline]
     pub fn is_busy(&self) -> bool {
         !self.outbox.is_empty() || self.owes_ack()
+    }
+
+    /// Whether the channel is dormant, and has been used since the last tick that it had.
+    #[inline]
+    pub fn is_waking(&self) -> bool {
+        self.dormant_since.is_some() && (self.idle.is_zero() || self.is_busy())
+    }
+
+    /// Whether ticks will have nothing to do for the channel until it is next used.
+    pub fn is_quiet<L, C>(&self, cx: &Context<L, C>) -> bool {
+        let advice = cx.advice(self.route.peer).get();
+        let is_settled = |open: &Connection<S>| {
+            let may_return = advice.is_detour() || open.path != Path::Direct;
+            !open.flow.awaits_receipt(open.written_bytes)
+                && open.datagrams.are_settled()
+                && !(may_return && self.idle < advice.return_delay())
+        };
+        !self.is_busy()
+            && !self.idle.is_zero()
+            && self.signed_at.is_none()
+            && self.connection.as_ref().is_some_and(is_settled)
+    }
+
+    /// Whether the node has taken a detour since the connection opened. Each idle connection would otherwise find that out by a
+    /// stall of its own, one after another.
+    pub fn is_outdated<L, C>(&self, cx: &Context<L, C>) -> bool {
+        let advice = cx.advice(self.route.peer).get();
+        let is_behind =
+            |open: &Connection<S>| advice.version != open.advice_version && advice.path != open.path;
+        advice.is_detour() && self.connection.as_ref().is_some_and(is_behind)
     }
 
     /// Whether an acknowledgement is due, and waits for a frame to ride on. One behind a backlog leaves with that.
@@ -858,11 +891,7 @@ impl<S> Channel<S> {
             if self.inflow_bytes > 0 && open.path.is_relayed() {
                 cx.reach().note_relayed(self.route.peer, cx.clock.now());
             }
-            // Otherwise each idle connection would find out by a stall of its own, one after another.
-            let advice = cx.advice(self.route.peer).get();
-            let is_outdated =
-                advice.is_detour() && advice.version != open.advice_version && advice.path != open.path;
-            if is_outdated && self.outbox.is_empty() && self.inflow_bytes == 0 {
+            if self.is_outdated(cx) && self.outbox.is_empty() && self.inflow_bytes == 0 {
                 self.hang_up(cx);
             }
         }
@@ -1008,8 +1037,8 @@ impl<S> Channel<S> {
 
     /// Whether the channel has had its turn in the table, and has got nowhere. A stuck one is not idle, since
     /// it keeps reconnecting.
-    pub fn has_wasted_its_turn(&self) -> bool {
-        self.idle >= EVICTION_TIMEOUT
+    pub fn has_wasted_its_turn(&self, running: Duration) -> bool {
+        self.idle + (running - self.dormant_since.unwrap_or(running)) >= EVICTION_TIMEOUT
             || !self.outbox.is_empty() && self.time_in_table >= EVICTION_TIMEOUT && self.watchdog.is_stuck()
     }
 

@@ -91,6 +91,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let outcome = act(channel, &mut self.cx);
         let is_unwatched = !self.is_ticking_often && channel.is_busy();
         if is_unwatched
+            || channel.is_waking()
             || channel.is_retiring
             || channel.streams() == 0
             || ConnectionCounts::of(channel) != channel.counted
@@ -101,6 +102,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn reconsider(&mut self, route: Route) {
+        self.wake(route);
         let is_forwarded = self.channels[&route].needs_a_way() && self.try_forward(route);
         let channel = self.channels.get_mut(&route).expect("it has just been changed");
         if !is_forwarded && channel.is_forwarded() {
@@ -120,6 +122,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if channel.outbox.is_empty() {
                 *self.summaries[route.lane as usize].entry(route.peer) = channel.summary();
                 self.channels.remove(&route);
+                self.awake.remove(&route);
                 self.pauses.remove(route);
             } else if channel.wait == Wait::Nothing {
                 channel.wait = Wait::Room;
@@ -304,8 +307,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             stalls.sort_unstable();
             let jam = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
             let is_crammed = jam >= STANDBY_DELAY;
-            let must_go =
-                |it: &Channel<_>| it.has_wasted_its_turn() && (is_crammed || !it.watchdog.is_suspect());
+            let must_go = |it: &Channel<_>| {
+                it.has_wasted_its_turn(self.cx.running) && (is_crammed || !it.watchdog.is_suspect())
+            };
             let stuck = holders().filter(|channel| must_go(channel));
             let mut stuck: Vec<_> =
                 stuck.map(|it| (Reverse(it.time_in_table), it.last_use, it.route)).collect();

@@ -1,4 +1,6 @@
-//! The tick, in which time passes for every channel, and the pauses before connects.
+//! The tick, in which time passes for the channels, and the pauses before connects.
+//!
+//! A channel that has nothing left to find out is *dormant* until it is next used, and costs a tick nothing.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::limits::{EARLY_STANDBYS, IDLE_TICK, LONGEST_TICK, TICK};
-use super::state::Wait;
+use super::state::{Channel, Wait};
 use super::watchdog::Need;
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
@@ -59,6 +61,28 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.pauses.ends.insert(route, end);
         if self.pauses.agenda.first() == Some(&(end, route)) {
             self.set_alarm();
+        }
+    }
+
+    pub(super) fn awake_channels(&self) -> impl Iterator<Item = &Channel<L::Stream>> {
+        self.awake.iter().map(|route| &*self.channels[route])
+    }
+
+    /// Has ticks visit a dormant channel again, if it has been used.
+    pub(super) fn wake(&mut self, route: Route) {
+        let Some(channel) = self.channels.get_mut(&route).filter(|it| it.is_waking()) else { return };
+        channel.dormant_since = None;
+        self.awake.insert(route);
+        if !channel.outbox.is_empty() && channel.is_outdated(&self.cx) {
+            channel.abort(&mut self.cx);
+        }
+    }
+
+    /// See [`Network::set_watched`](crate::net::Network::set_watched).
+    #[inline]
+    pub fn set_watched(&mut self, is_watched: bool) {
+        if std::mem::replace(&mut self.is_watched, is_watched) && !is_watched && !self.channels.is_empty() {
+            self.expect_tick(false);
         }
     }
 
@@ -116,7 +140,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         // Only while all is well, so that stalls are judged at even intervals.
         if let Some(due) = self.next_tick.filter(|due| (now..now + lead).contains(due))
             && !self.detours.is_busy()
-            && self.channels.values().all(|channel| channel.watchdog.stall.is_zero())
+            && self.awake_channels().all(|channel| channel.watchdog.stall.is_zero())
         {
             self.tick(due);
             self.set_alarm();
@@ -133,7 +157,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.age_pending_accepts(step);
 
         let mut early = Vec::new();
-        for route in self.channels.keys().copied().collect::<Vec<_>>() {
+        for route in Vec::from_iter(self.awake.iter().copied()) {
             match self.update(route, |channel, cx| (channel.tick(cx, step), channel.watchdog.stall)) {
                 Some((Need::Overdue, _)) => self.plan_standby(route, now),
                 Some((Need::Early, stall)) => early.push((Reverse(stall), route)),
@@ -149,14 +173,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.tick_tunnels(step);
         self.relieve_pressure();
         self.end_shortage();
+        self.awake.retain(|route| {
+            let channel = self.channels.get_mut(route).expect("it is awake");
+            channel.dormant_since = channel.is_quiet(&self.cx).then_some(self.cx.running);
+            channel.dormant_since.is_none()
+        });
 
         let is_busy = !self.is_listening
             || self.is_deaf
             || self.detours.is_busy()
             || self.tunnels.streams() > 0
-            || self.channels.values().any(|channel| channel.is_busy());
+            || self.awake_channels().any(Channel::is_busy);
         (self.next_tick, self.is_ticking_often) = (None, false);
-        if is_busy || !self.channels.is_empty() || !self.pending_accepts.is_empty() {
+        let must_read = !self.is_watched && !self.channels.is_empty();
+        if is_busy || must_read || !self.awake.is_empty() || !self.pending_accepts.is_empty() {
             self.expect_tick(is_busy);
         }
     }

@@ -130,6 +130,11 @@ impl Flow {
         self.silence_after(step, written_bytes, receipt) >= LINK_TIMEOUT + LONGEST_EXCUSE
     }
 
+    /// Whether some of `written_bytes`, or the handshake's, have yet to be seen delivered.
+    pub fn awaits_receipt(&self, written_bytes: u64) -> bool {
+        self.delivered_bytes != Some(written_bytes) || self.age == self.silence
+    }
+
     /// Lets `step` pass for a stream that no watchdog looks after, and returns how long its bytes have not moved.
     pub fn silence_after(
         &mut self,
@@ -137,8 +142,7 @@ impl Flow {
         written_bytes: u64,
         receipt: impl FnOnce() -> Receipt,
     ) -> Duration {
-        // The first look, and those after it, are for the handshake's bytes.
-        if self.delivered_bytes != Some(written_bytes) || self.age == self.silence {
+        if self.awaits_receipt(written_bytes) {
             (self.age, self.silence) = (self.age + step, self.silence + step);
             self.observe(written_bytes, receipt());
         }

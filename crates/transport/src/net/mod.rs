@@ -46,6 +46,9 @@ pub trait Network: Transport<Region> + LinkHealth + Send {
     fn polls_in_kernel(&self) -> bool;
     /// Runs the channels' tick now if it is due within `lead`, so that it wakes no thread. A `gather` must follow.
     fn tick_early(&mut self, lead: Duration);
+    /// Says whether the caller sees to it that frames are read, as by sleeping on [`any_work`](Self::any_work). If so, no timer
+    /// runs while everything is acknowledged. If not, [`control_work`](Self::control_work) asks for a `gather` every 600 ms.
+    fn set_watched(&mut self, is_watched: bool);
     /// How many bytes it has sent by libfabric.
     fn rdma_bytes(&self) -> u64;
     /// Whether [`any_work`](Self::any_work) announces frames at once. If not, a sleeper finds them late.

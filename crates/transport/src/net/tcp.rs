@@ -265,6 +265,10 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
         self.channels.tick_early(lead);
     }
 
+    fn set_watched(&mut self, is_watched: bool) {
+        self.channels.set_watched(is_watched);
+    }
+
     fn set_crowding(&mut self, crowding: usize) {
         self.channels.set_crowding(crowding);
     }

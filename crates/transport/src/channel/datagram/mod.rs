@@ -117,6 +117,11 @@ impl Datagrams {
         }
     }
 
+    /// Whether ticks have nothing left to find out.
+    pub fn are_settled(&self) -> bool {
+        !self.has_sent && self.awaited_bytes.is_none() && self.losses.is_settled(self.absent.into())
+    }
+
     pub fn has_missed_lately(&self, running: Duration) -> bool {
         running < self.jumbos_paused_until
     }

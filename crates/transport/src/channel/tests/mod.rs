@@ -13,6 +13,7 @@ mod reach;
 mod repairs;
 mod second_looks;
 mod shortages;
+mod ticks;
 mod world;
 
 use std::cell::{RefCell, RefMut};
