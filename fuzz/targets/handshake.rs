@@ -17,7 +17,7 @@ fn damaged<M: FromBytes + IntoBytes>(mut message: M, damage: &[u8]) -> (M, bool)
 fuzz_target!(|damage: &[u8]| {
     let (secret, claim) = (
         Secret::from_bytes([1; 32]),
-        Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: false, trial: None },
+        Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, trial: None },
     );
     let ends = Ends { initiator: ([192, 0, 2, 1], 7).into(), listener: ([192, 0, 2, 2], 9).into() };
     let hello = Hello::new(&secret, claim, ends);

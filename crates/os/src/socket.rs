@@ -70,12 +70,6 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
-/// Limits the bytes that a TCP socket sends in a second, or lifts that limit.
-pub fn limit_rate(socket: impl AsFd, rate: Option<u64>) -> io::Result<()> {
-    let rate = rate.and_then(|rate| u32::try_from(rate).ok()).unwrap_or(u32::MAX);
-    set_option(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate)
-}
-
 /// Lowers a TCP socket's least retransmission timeout from 200 ms. It needs Linux 6.15, and at least two clock ticks.
 pub fn set_least_retransmission_timeout(socket: impl AsFd, timeout: std::time::Duration) -> io::Result<()> {
     const TCP_RTO_MIN_US: i32 = 45;

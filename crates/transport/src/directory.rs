@@ -323,14 +323,9 @@ impl Directory {
             .map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
     }
 
-    /// The words in which this node's processes note how full the way to the interface of `process` is.
+    /// The words in which this node's processes note how busy the interface of `process` is, and their repairs towards it.
     pub(crate) fn traffic(&self, process: Process) -> [&AtomicU64; 2] {
-        self.traffic_to(self.node_of(process), self.rail(process))
-    }
-
-    /// Like [`Self::traffic`], for any interface.
-    pub(crate) fn traffic_to(&self, node: usize, rail: usize) -> [&AtomicU64; 2] {
-        let interface = rail * self.nodes.len() + node;
+        let interface = self.rail(process) * self.nodes.len() + self.node_of(process);
         let index = 2 * (self.size() + interface % self.size());
         let start = self.size() * size_of::<Listing>();
         [index, index + 1].map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))

@@ -194,8 +194,6 @@ pub trait Link {
     fn merge_writes(&mut self, _stream: &mut Self::Stream, _is_wanted: bool) {}
     /// Has this host acknowledge what has been read from a stream, without waiting for an answer to ride on.
     fn acknowledge_now(&mut self, _stream: &mut Self::Stream) {}
-    /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
-    fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.
     fn mtu(&self) -> Option<usize> {
         None

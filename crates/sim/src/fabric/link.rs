@@ -171,14 +171,6 @@ impl Link for Kernel {
         Some(self.world.borrow().sockets[*id].flow.round_trips?.mean)
     }
 
-    fn limit_rate(&mut self, id: &mut SocketId, rate: Option<u64>) {
-        let (now, world) = (self.now(), &mut *self.world.borrow_mut());
-        world.sockets[*id].flow.rate_limit = rate;
-        if world.sockets[*id].state == State::Open {
-            world.transmit(*id, now);
-        }
-    }
-
     fn close(&mut self, id: SocketId, ending: Ending) {
         let (now, world) = (self.now(), &mut *self.world.borrow_mut());
         world.trace(self.me, format_args!("closes {id:?} to {}", world.sockets[id].route.to));

@@ -84,11 +84,7 @@ pub struct Flow {
     pub heard_at: Duration,
     /// When what is in flight counts as lost, or a shut window is probed.
     pub deadline: Option<Duration>,
-    /// In bytes a second.
-    pub rate_limit: Option<u64>,
-    /// When that limit lets the next packet leave.
-    paced_until: Duration,
-    /// When its node's own queue does.
+    /// When its node's own queue lets the next packet leave.
     pub queued_until: Duration,
 
     received: usize,
@@ -171,16 +167,12 @@ impl Flow {
         let transmission = Transmission { serial: self.transmissions, segment: index, sent_at };
         self.in_flight.push_back(transmission);
         self.resent_packets += u32::from(std::mem::replace(&mut segment.is_sent, true));
-        if let Some(rate) = self.rate_limit {
-            self.paced_until = now + Duration::from_secs_f64(segment.bytes as f64 / rate as f64);
-        }
         Some((transmission, segment.bytes))
     }
 
-    /// Until when the rate limit or the node's queue holds back a packet.
+    /// Until when the node's queue holds back a packet.
     pub fn held_until(&self, now: Duration) -> Option<Duration> {
-        let until = self.queued_until.max(self.rate_limit.map_or(Duration::ZERO, |_| self.paced_until));
-        (now < until && !self.unsent.is_empty()).then_some(until)
+        (now < self.queued_until && !self.unsent.is_empty()).then_some(self.queued_until)
     }
 
     fn is_admitted(&self, index: usize) -> bool {

@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use super::handshake::{Awaited, Claim, Hello};
-use super::limits::{ACCEPT_BATCH, HELLO_TIMEOUT, RELAYED_YIELD_TIME};
+use super::limits::{ACCEPT_BATCH, HELLO_TIMEOUT};
 use super::path::Path;
 use super::trial::{Exchange, write_all};
 use super::{Channels, PENDING_ACCEPT_TAG, Route};
@@ -171,9 +171,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let trial = Some(Box::new((*hello, claim, Exchange::answering(hello, &claim, &self.cx.secret))));
             let stream = self.cx.link.identify(stream, claim.from, claim.lane);
             return self.read_hello(number, PendingAccept { trial, ..PendingAccept::new(stream) });
-        }
-        if claim.wants_room {
-            self.cx.traffic(self.cx.me).yield_until(self.cx.clock.now() + RELAYED_YIELD_TIME);
         }
         let route = Route { peer: claim.from, lane: claim.lane };
         let is_stale =

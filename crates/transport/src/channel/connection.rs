@@ -35,10 +35,10 @@ pub(super) struct Connection<S> {
     /// The latest acknowledgement that it has taken.
     pub ack: u32,
     pub written_bytes: u64,
+    /// What that was when part of a frame was last written.
+    framed_bytes: u64,
     /// Whether a record has come on it.
     pub has_heard: bool,
-    /// Whether its rate is limited, to make way for another.
-    pub is_yielding: bool,
     /// Whether the kernel [merges](super::merging) its writes.
     pub is_merging: bool,
     /// How much the peer's host had taken by the last receipt, if more was on its way.
@@ -83,8 +83,8 @@ impl<S> Connection<S> {
             has_read: false,
             ack: received,
             written_bytes: 0,
+            framed_bytes: 0,
             has_heard: false,
-            is_yielding: false,
             is_merging: false,
             in_flight_from: None,
             is_unanswered: false,
@@ -130,11 +130,16 @@ impl<S> Connection<S> {
         !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
     }
 
-    /// Whether the peer's host has taken nothing since the last receipt, though bytes wait that it has room for.
-    #[cold]
-    pub fn is_still_silent(&mut self, link: &mut impl Link<Stream = S>) -> bool {
-        let receipt = link.receipt(&mut self.stream);
-        receipt.zero_window_age.is_none() && self.flow.is_unmoved(self.written_bytes, receipt)
+    /// The first frame that a receipt does not show to be with the peer's host.
+    pub fn first_untaken(&self, outbox: &Outbox, receipt: Receipt) -> u32 {
+        let later_bytes = (self.written_bytes - self.framed_bytes) as usize + self.offset;
+        let mut missing_bytes = receipt.undelivered_bytes.saturating_sub(later_bytes);
+        let written = outbox.lengths().take(self.next.wrapping_sub(outbox.first) as usize).rev();
+        let is_missing = |&bytes: &usize| {
+            let rest = missing_bytes.saturating_sub(bytes);
+            std::mem::replace(&mut missing_bytes, rest) > 0
+        };
+        self.next.wrapping_sub(written.take_while(is_missing).count() as u32)
     }
 
     /// Whether all of the peer's handshake has come.
@@ -265,6 +270,7 @@ impl<S> Connection<S> {
                 self.ack = ack;
             }
             let taken = bytes.min(length - self.offset);
+            self.framed_bytes = self.written_bytes;
             (bytes, self.offset) = (bytes - taken, self.offset + taken);
             if self.offset == length {
                 (self.next, self.offset) = (self.next.wrapping_add(1), 0);

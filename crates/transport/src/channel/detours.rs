@@ -18,7 +18,7 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
+    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_ROUND_TRIP,
     LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
@@ -166,7 +166,7 @@ impl<S> Detours<S> {
 }
 
 impl<S> Channel<S> {
-    fn want<L: Link, C>(&self, cx: &Context<L, C>) -> Option<Want> {
+    fn want(&self, cx: &Context<impl Link, impl Clock>) -> Option<Want> {
         let (open, watchdog) = (self.connection.as_ref(), &self.watchdog);
         if !self.is_stuck() {
             let (open, advice) = (open?, cx.advice(self.route.peer).get());
@@ -199,12 +199,16 @@ impl<S> Channel<S> {
         let is_new =
             open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
         let delay = match () {
-            // Only TCP's flows can be seen to move on a full link, and make way for others.
+            // Only TCP's flows can be seen to move on a full link.
             () if cx.link.has_rdma() && !advice.is_detour() => HURRY_AFTER,
-            // A detour would share the full port, and a relay's flows make no way for others. So it is a last resort.
-            () if watchdog.is_starved() => LINK_TIMEOUT - HURRY_AFTER,
-            // Flows need time to make way.
-            () if self.is_crowded(cx) => CROWDED_TIMEOUT,
+            // A detour would share the full port, so it is a last resort.
+            () if self.is_crowded(cx) && (!advice.is_detour() || cx.has_busy_port(self.route.peer)) => {
+                if watchdog.is_excused() {
+                    LINK_TIMEOUT - HURRY_AFTER
+                } else {
+                    CROWDED_TIMEOUT + STANDBY_DELAY
+                }
+            }
             () if advice.is_detour() => STANDBY_DELAY,
             () => HURRY_AFTER,
         };
@@ -212,7 +216,7 @@ impl<S> Channel<S> {
     }
 
     /// Whether a full link may explain the stall.
-    pub(super) fn is_crowded<L, C>(&self, cx: &Context<L, C>) -> bool {
+    pub(super) fn is_crowded<L>(&self, cx: &Context<L, impl Clock>) -> bool {
         self.is_on_full_link(cx) && !self.watchdog.is_damaged()
     }
 
@@ -277,7 +281,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut put_off = VecDeque::new();
         while let Some(route) = self.detours.queue.pop_front() {
             let Some(want) = self.channels.get(&route).and_then(|it| it.want(&self.cx)) else { continue };
-            if want == Want::Search && !self.may_search() || !self.make_room_for_attempt(want) {
+            if want == Want::Search && !self.may_search()
+                || !self.make_room_for_attempt(want)
+                || !self.pay_for_repair(route)
+            {
                 put_off.push_back(route);
             } else if let Some(path) = self.choose_path(route, want) {
                 self.attempt_path(route.peer, Purpose::Channel(route), path);
@@ -579,10 +586,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Moves a channel to a stream whose trial has passed, if it still has a reason to.
     fn take_path(&mut self, Attempt { mut stream, purpose, path, started_at, .. }: Attempt<L::Stream>) {
         let route = purpose.route();
+        if let Some(Route { peer, .. }) = route {
+            self.cx.budget(peer).refund();
+        }
         if let Some(Route { peer, .. }) = route.filter(|_| path == Path::Direct) {
-            let (round_trip, traffic) = (self.cx.link.average_round_trip(&mut stream), self.cx.traffic(peer));
-            let is_full =
-                traffic.is_queued(round_trip) || traffic.has_queue() && traffic.has_flow(self.cx.clock.now());
+            let round_trip = self.cx.link.average_round_trip(&mut stream);
+            let is_full = self.cx.port(peer).time(round_trip) || self.cx.has_busy_port(peer);
             // RDMA shows no progress within a message, so on a link that is still full it would seem stuck again.
             if is_full && self.cx.link.has_rdma() {
                 return self.cx.link.close(stream, Ending::Abort);
@@ -613,7 +622,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         // What has held the trial up, a queue or a wait for a core, will hold up the frames too.
         if trial_time > TICK && !channel.watchdog.is_damaged() {
-            channel.watchdog.excuse_slow_path();
+            channel.watchdog.note_slow_detour();
         }
         self.end_attempts(|attempt| attempt.purpose == purpose);
         self.detours.searches += 2;
@@ -708,7 +717,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.end_attempts(|Attempt { purpose, started_at, heard_at, .. }| {
             // A held check sends only short packets, so it must not speak for the node for ever.
             running >= *heard_at + HELLO_TIMEOUT
-                || *purpose == Purpose::Check && running >= *started_at + LONGEST_EXCUSE
+                || *purpose == Purpose::Check && running >= *started_at + LONGEST_ROUND_TRIP
                 || matches!(purpose, Purpose::Sweep(_)) && running >= *started_at + SWEEP_TIME
                 || purpose.tested().is_some_and(|peer| held_tests.contains(&peer))
         });

@@ -123,7 +123,7 @@ impl<S> Channel<S> {
             self.take_ack(cx, ack, false);
         } else if is_before(self.outbox.first, ack) {
             self.outbox.release(ack, &mut cx.store);
-            self.watchdog.note_ack(false, false);
+            self.watchdog = Default::default();
             if self.outbox.is_empty() {
                 self.abort(cx);
             }

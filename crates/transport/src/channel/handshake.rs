@@ -33,8 +33,7 @@ const HELLO: &str = "shoal 3 hello";
 const WELCOME: &str = "shoal 3 welcome";
 const PROOF: &str = "shoal 3 proof";
 
-/// The word that holds a hello's lane has this flag above it, and then the path of a trial.
-const WANTS_ROOM: u32 = 1 << 4;
+/// The word that holds a hello's lane has the path of a trial above it.
 const PATH_SHIFT: u32 = 5;
 
 /// What an initiator writes between its hello and its proof, to see that the stream still works.
@@ -55,12 +54,9 @@ pub struct Claim {
     pub to: Process,
     /// The lane that the initiator wants.
     pub lane: Lane,
-    /// Greater than that of any connection of this channel that the initiator knows of. Zero asks for no
-    /// connection, and only carries `wants_room`. In a trial it holds a serial number and the length of the padding.
+    /// Greater than that of any connection of this channel that the initiator knows of. In a trial it holds a serial number
+    /// and the length of the padding.
     pub generation: u32,
-    /// Whether the initiator is stalled behind a queue, and asks all flows into the listener's node to make
-    /// way.
-    pub wants_room: bool,
     /// Set if the hello begins a trial of this path. The listener is a relay if it is not `to`.
     pub trial: Option<Path>,
 }
@@ -78,8 +74,7 @@ const _: () = assert!(size_of::<Hello>() == HELLO_BYTES);
 impl Hello {
     /// A claim with its MAC, for the connection between `ends`.
     pub fn new(secret: &Secret, claim: Claim, ends: Ends) -> Self {
-        let lane = claim.lane as u32 | if claim.wants_room { WANTS_ROOM } else { 0 };
-        let lane = lane | claim.trial.map_or(0, Path::pack) << PATH_SHIFT;
+        let lane = claim.lane as u32 | claim.trial.map_or(0, Path::pack) << PATH_SHIFT;
         let words = [claim.from as u32, claim.to as u32, lane, claim.generation];
         Self { words, mac: secret.mac(HELLO, &[words.as_bytes(), &encode(ends)]) }
     }
@@ -88,9 +83,9 @@ impl Hello {
     pub fn open(&self, secret: &Secret, ends: Ends) -> Option<Claim> {
         let [from, to, lane, generation] = self.words;
         let trial = Path::unpack(lane >> PATH_SHIFT);
-        let (lane, wants_room) = (lane & (WANTS_ROOM - 1), lane & WANTS_ROOM != 0);
-        let lane = [Lane::Small, Lane::Bulk].into_iter().find(|&known| known as u32 == lane)?;
-        let claim = Claim { from: from as Process, to: to as Process, lane, generation, wants_room, trial };
+        let lane =
+            [Lane::Small, Lane::Bulk].into_iter().find(|&known| known as u32 == lane % (1 << PATH_SHIFT))?;
+        let claim = Claim { from: from as Process, to: to as Process, lane, generation, trial };
         secret.verifies(&self.mac, HELLO, &[self.words.as_bytes(), &encode(ends)]).then_some(claim)
     }
 
@@ -201,14 +196,8 @@ impl<M: FromBytes + IntoBytes + Copy> Awaited<M> {
 mod tests {
     use super::*;
 
-    const CLAIM: Claim = Claim {
-        from: 3,
-        to: 5,
-        lane: Lane::Bulk,
-        generation: 9,
-        wants_room: true,
-        trial: Some(Path::Rail(2)),
-    };
+    const CLAIM: Claim =
+        Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, trial: Some(Path::Rail(2)) };
 
     fn ends(initiator: &str, listener: &str) -> Ends {
         Ends { initiator: initiator.parse().unwrap(), listener: listener.parse().unwrap() }

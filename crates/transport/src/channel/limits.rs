@@ -22,19 +22,6 @@ pub const IDLE_TICK: Duration = ms(600);
 /// The most running time that passes between two ticks. Any more means that this process was suspended.
 pub const LONGEST_TICK: Duration = ms(1000);
 
-/// A process is short of a core if the ticks of one stall have been this late in all. One suspension is not
-/// enough.
-pub const NOTABLE_ABSENCE: Duration = LONGEST_TICK;
-
-/// A process's waits for a core are taken off a stall only if round trips take longer than this. Shorter
-/// round trips leave it tries enough. Once one wait has lasted [`LONGEST_TICK`] they may not, so neither this
-/// bound nor [`SMALL_PACKET_BYTES`] applies.
-pub const SLOW_ROUND_TRIP: Duration = ms(100);
-
-/// Waits for a core are taken off a stall only while no more than this is to be sent. Every IPv4 host takes a
-/// packet that holds it.
-pub const SMALL_PACKET_BYTES: usize = 512;
-
 /// How long an acknowledgement waits for a frame to ride on.
 pub const ACK_DELAY: Duration = ms(1000);
 
@@ -42,7 +29,7 @@ pub const ACK_DELAY: Duration = ms(1000);
 /// acknowledgement that is not lost comes sooner.
 pub const PROBE_INTERVAL: Duration = ms(2000);
 
-/// A channel that has been silent this long opens a standby connection, if the process's budget allows.
+/// A channel that has been silent this long opens a standby connection, if the node's budget allows.
 pub const STANDBY_DELAY: Duration = ms(1000);
 
 /// [`STANDBY_DELAY`] if a frame of over [`CHEAP_FRAME_BYTES`] would have to start again. By then the kernel
@@ -56,8 +43,7 @@ pub const HURRIED_STANDBY_DELAY: Duration = ms(400);
 /// See [`HURRIED_STANDBY_DELAY`].
 pub const HURRY_AFTER: Duration = ms(2400);
 
-/// After this much silence a channel opens a standby connection, whatever the budget. That is fewer SYNs than
-/// the kernel sends for one connect.
+/// After this much silence a standby connection is overdue. That is fewer SYNs than the kernel sends for one connect.
 pub const LONGEST_STANDBY_DELAY: Duration = ms(2400);
 
 /// A link is reported only after so much of its stall has been [calm](super::calm). If a node is lost any sooner, its
@@ -74,8 +60,13 @@ pub const LAST_CHANCE: Duration = ms(1400);
 /// slow, signed one.
 pub const SIGNED_TIME: Duration = ms(20_000);
 
-/// The budget: how many of a process's channels may open a standby connection early, in one tick.
-pub const EARLY_STANDBYS: usize = 1;
+/// What a repair takes from the [budget](super::budget) of its node, and of its pair of nodes. So unless they work, a node
+/// makes 50 a second, and 16 towards one other. A lone channel that searches makes 8.
+pub const REPAIR_COSTS: [Duration; 2] = [ms(20), ms(60)];
+/// What one takes from both before it is overdue, and what one that works gives back.
+pub const EARLY_REPAIR_COST: Duration = ms(250);
+/// How far ahead of the clock that budget may be spent.
+pub const REPAIR_CREDIT: Duration = ms(2000);
 
 /// The most connects that one channel has under way. The oldest is kept, in case the round trip takes
 /// seconds.
@@ -101,47 +92,31 @@ pub const TOLERATED_DAMAGE: u32 = 3;
 /// longer than an idle tick. Then the peer is not reading.
 pub const UNREAD_TIME: Duration = ms(1000);
 
-/// A flow struggles if it has this much waiting, so that its packets are large, and has delivered half as much although
-/// it had to send some again.
-pub const STRUGGLE_BYTES: usize = 2 << 10;
+/// So much, delivered at once, shows that a link passes large packets.
+pub const BULK_BYTES: usize = 1 << 10;
 
-/// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for
-/// this long at each tick.
-pub const YIELD_TIME: Duration = ms(500);
+/// The most of one stall that is excused. A link that drops large packets can be full too.
+pub const LONGEST_EXCUSE: Duration = ms(80_000);
 
-/// [`YIELD_TIME`] when the request goes through the peer's node. It outlasts the time between two hurried
-/// connects, and an idle tick.
-pub const RELAYED_YIELD_TIME: Duration = ms(700);
+/// The deepest queue that a stream is kept open for.
+pub const LONGEST_ROUND_TRIP: Duration = ms(20_000);
 
-/// At each tick a flow that yields halves its rate, down to so many bytes a second.
-pub const LEAST_RATE: u64 = 3000;
+/// A repair takes three round trips, and a link is owed four tries.
+pub const OWED_ROUND_TRIPS: u32 = 12;
+/// Beyond this, [`LINK_TIMEOUT`] does not hold them, so they are excused.
+pub const SLOW_ROUND_TRIP: Duration = ms(LINK_TIMEOUT.as_millis() as u64 / OWED_ROUND_TRIPS as u64);
 
-/// How much of a stall is excused at most, because the link is full. One that drops large packets can be full too.
-pub const LONGEST_EXCUSE: Duration = ms(20_000);
-
-/// How much more is excused while the link's queue is seconds deep. A lost packet, a connect, a hello and a
-/// frame each take a round trip.
-pub const LONGEST_DEEP_EXCUSE: Duration = ms(60_000);
-
-/// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
+/// On a busy port, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_TIMEOUT: Duration = ms(4000);
 
 /// No standby replaces a connection that has had fewer round trips than this. The handshake and a frame take
 /// two, and the kernel repeats a lost packet after three.
 pub const YOUNG_ROUND_TRIPS: u32 = 5;
 
-/// While other nodes keep a long queue on the link, a stall goes back to this. The rest is for a link that has room.
-pub const QUEUED_STALL: Duration = ms(3400);
+/// A packet has met a queue if its round trip took this much more than twice the shortest to the same node.
+pub const QUEUE_DELAY: Duration = ms(20);
 
-/// A handshake has met a queue if it took this much more than twice the shortest round trip to the same node.
-pub const QUEUE_DELAY: Duration = ms(1);
-/// [`QUEUE_DELAY`] for a long queue.
-pub const LONG_QUEUE_DELAY: Duration = ms(20);
-
-/// Seconds of silence were spent in a queue if the average round trip, which lags, has grown by this much.
-pub const DEEP_QUEUE_DELAY: Duration = ms(500);
-
-/// For how long a flow that has struggled, or has streamed in, is taken to be going on.
+/// For how long what one of a node's processes has seen of its traffic is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);
 
 /// The padding of a trial is as long as the MTU if that is in this range. Otherwise it is as near as it may be to

@@ -10,6 +10,7 @@
 
 mod accept;
 mod batch;
+mod budget;
 mod bundle;
 mod calm;
 mod connect_limit;
@@ -27,6 +28,7 @@ mod loss_timer;
 mod merging;
 mod outbox;
 mod path;
+mod port;
 mod reach;
 pub mod record;
 mod relay;
@@ -36,7 +38,6 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod timers;
-mod traffic;
 mod trial;
 mod turns;
 mod watchdog;
@@ -54,6 +55,7 @@ use shoal_wire::{At, BrokenLink, CommId, Event, Header, PeerMap, Process, Source
 
 use self::accept::PendingAccept;
 use self::batch::Batches;
+use self::budget::Budget;
 use self::bundle::Bundles;
 pub use self::bundle::{DESK_BYTES, is_bundle};
 use self::connect_limit::ConnectLimit;
@@ -73,13 +75,13 @@ use self::merging::{Run, may_be_merged};
 use self::outbox::Store;
 pub use self::path::Path;
 use self::path::SharedAdvice;
+use self::port::Port;
 pub use self::reach::Reach;
 use self::relay::Tunnels;
 use self::replay_window::ReplayWindow;
 use self::state::{Channel, Summary, Writing};
 use self::table::ConnectionCounts;
 use self::timers::Pauses;
-use self::traffic::Traffic;
 use self::turns::Turns;
 use crate::directory::{Directory, Secret};
 use crate::link::{Clock, DATAGRAM_BYTES, Link, Span, Token};
@@ -181,9 +183,12 @@ impl<L, C> Context<L, C> {
         ConnectLimit(self.directory.connect_limits(route.peer)[0])
     }
 
-    fn traffic(&self, process: Process) -> Traffic<'_> {
-        let [flows, queue] = self.directory.traffic(process);
-        Traffic { flows, queue }
+    fn port(&self, process: Process) -> Port<'_> {
+        Port(self.directory.traffic(process)[0])
+    }
+
+    fn budget(&self, peer: Process) -> Budget<'_> {
+        Budget([self.me, peer].map(|end| self.directory.traffic(end)[1]))
     }
 
     /// Whether `peer` is on this node. Only [envelopes](forwarding) go to such a process.
@@ -209,10 +214,16 @@ impl<L, C> Context<L, C> {
     fn node_connect_limit(&self, route: Route) -> ConnectLimit<'_> {
         ConnectLimit(self.directory.connect_limits(route.peer)[1])
     }
+}
+
+impl<L, C: Clock> Context<L, C> {
+    fn has_busy_port(&self, process: Process) -> bool {
+        self.port(process).is_busy(self.clock.now())
+    }
 
     /// Whether only some connects to the peer's node are answered, and no queue explains that.
     fn has_patchy_ports(&self, route: Route) -> bool {
-        self.node_connect_limit(route).is_patchy() && !self.traffic(route.peer).has_queue()
+        self.node_connect_limit(route).is_patchy() && !self.has_busy_port(route.peer)
     }
 }
 
@@ -443,7 +454,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
         channels.any(|channel| {
             let comms = channel.outbox.comms_sent_by(Duration::MAX);
-            channel.watchdog.stall + channel.watchdog.explained.time >= limits::STANDBY_DELAY
+            channel.watchdog.waited() >= limits::STANDBY_DELAY
                 && comms.iter().any(|&id| id != CommId::STALL_QUERIES)
         })
     }
@@ -457,7 +468,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && !it.has_only_envelopes()
         };
         let channels = self.awake_channels().filter(|it| is_in_doubt(it));
-        let doubts = self.link_tests.doubts().filter(|(link, _)| !self.cx.traffic(link.peer).has_queue());
+        let doubts = self.link_tests.doubts().filter(|(link, _)| !self.cx.has_busy_port(link.peer));
         let link = |it: &Channel<_>| BrokenLink { peer: it.route.peer, is_damaged: it.watchdog.is_damaged() };
         let stalls = channels.map(|it| (link(it), it.watchdog.stall)).chain(doubts);
         stalls

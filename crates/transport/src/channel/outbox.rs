@@ -260,7 +260,7 @@ impl Outbox {
     }
 
     /// The lengths of all the records.
-    pub fn lengths(&self) -> impl Iterator<Item = usize> {
+    pub fn lengths(&self) -> impl DoubleEndedIterator<Item = usize> + ExactSizeIterator {
         self.frames.iter().map(Kept::bytes)
     }
 

@@ -14,8 +14,6 @@ pub const ACK_NOW: u32 = 2;
 pub const DAMAGE: u32 = 4;
 /// Frames are streaming into its sender's node, which may explain a queue. Only a connection's first records say so.
 pub const INFLOW: u32 = 8;
-/// A flow into its sender's node is stalled, and the others are to make way.
-pub const YIELD: u32 = 16;
 /// The record was first sent in a datagram, and was the last there.
 pub const DATAGRAM: u32 = 32;
 /// Its sender has needed the connection's copy of a datagram.

@@ -1,12 +1,11 @@
 //! One channel, and all that it does without regard to the others.
 
-use std::io::{ErrorKind, IoSlice};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_wire::{At, CommId, Header, Process, Transfer};
-use zerocopy::IntoBytes;
 
 use super::batch::BurstHistory;
 use super::connect_limit::Ticket;
@@ -15,17 +14,17 @@ use super::datagram::Cargo;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, CONNECTS, EVICTION_TIMEOUT, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
-    LONG_QUEUE_DELAY, MISSED_CONNECT_TIME, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, TICK,
-    TOLERATED_FAILURES, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
+    ACK_DELAY, BULK_BYTES, CHEAP_FRAME_BYTES, CONNECTS, CROWDED_TIMEOUT, EVICTION_TIMEOUT, HURRY_AFTER,
+    LINK_TIMEOUT, MISSED_CONNECT_TIME, SIGNED_TIME, SLOW_ROUND_TRIP, TICK, TOLERATED_FAILURES, WINDOW_BYTES,
+    YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
 use super::path::Path;
 use super::record::{
-    ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MERGING, MISSED, OVERFLOWING, Prefix, YIELD, is_before,
+    ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MERGING, MISSED, OVERFLOWING, Prefix, is_before,
 };
 use super::table::{ConnectionCounts, is_lack_of_files};
-use super::watchdog::{Need, Watchdog};
+use super::watchdog::Watchdog;
 use super::{Arrival, Context, Route};
 use crate::link::{Clock, Connect, Ending, Ends, Interest, Link, Span};
 
@@ -97,7 +96,7 @@ pub(super) struct Channel<S> {
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
     pub ack_age: Duration,
-    /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
+    /// What the next bare record is to say, besides its acknowledgement.
     due_flags: u32,
     /// What it has read since the last tick.
     inflow_bytes: usize,
@@ -396,6 +395,9 @@ impl<S> Channel<S> {
         let is_first_record = has_heard && !open.has_heard;
         if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
+            if self.watchdog.was_queued && self.watchdog.peer_has_inflow {
+                cx.port(self.route.peer).note_busy(cx.clock.now());
+            }
             if flags & OVERFLOWING != 0 {
                 cx.directory.note_overflowing(self.route.peer);
             }
@@ -407,11 +409,11 @@ impl<S> Channel<S> {
         if !was_proved && open.is_proved() {
             self.watchdog.note_handshake(age);
             self.watchdog.resume_stall();
-            // After damage only an acknowledgement shows that the repair has worked, and there may be no time to wait for one.
-            if self.watchdog.is_damaged() && !self.outbox.is_empty() {
+            // Only an acknowledgement shows that a repair has worked, and there may be no time to wait for one.
+            if self.watchdog.has_failed() && !self.outbox.is_empty() {
                 self.due_flags |= ACK_NOW;
             }
-            self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream), self.outbox.bytes);
+            self.watchdog.note_answer(cx.link.average_round_trip(&mut open.stream).unwrap_or_default());
             // Standbys would open before the first frame's receipt comes, and replace a connection that has
             // just answered.
             self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
@@ -425,9 +427,6 @@ impl<S> Channel<S> {
             cx.loss_clock.has_lost = true;
         }
         self.take_ack(cx, ack, is_first_record);
-        if flags & YIELD != 0 {
-            cx.traffic(self.route.peer).yield_until(cx.clock.now() + RELAYED_YIELD_TIME);
-        }
         if self.ticket.is_some() && self.is_welcomed() {
             self.vouch(cx);
             self.leave_connect_limits(cx);
@@ -449,30 +448,45 @@ impl<S> Channel<S> {
         is_first_record: bool,
     ) {
         if let Some(open) = self.connection.as_mut().filter(|_| is_before(self.outbox.first, ack)) {
-            if open.flow.is_long_silent() {
-                Self::note_late_answer(cx, self.route, open);
-            }
+            let kept_bytes = self.outbox.bytes;
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
-            // The peer's host may have taken these frames long ago, and none of the next since.
-            let is_old_news = open.flow.is_silent()
-                && !self.outbox.is_empty()
-                && !cx.traffic(self.route.peer).has_queue()
-                && open.is_still_silent(&mut cx.link);
-            self.watchdog.note_ack(is_old_news, is_first_record);
+            let (bytes, wait) = (kept_bytes - self.outbox.bytes, self.watchdog.waited());
+            if self.watchdog.is_old_news(ack) && !self.outbox.is_empty() {
+                return;
+            }
+            // A connection's first acknowledgement is for what an earlier one has carried.
+            if !is_first_record {
+                Self::note_delivery(cx, self.route, open, bytes, wait);
+            }
+            if self.watchdog.has_failed() && !wait.is_zero() {
+                cx.budget(self.route.peer).refund();
+            }
+            self.watchdog = Watchdog::default();
             self.drop_connects(&mut cx.link);
         }
     }
 
-    /// A connection has been answered after seconds of silence. Its round trips tell a deep queue from losses.
-    #[cold]
-    fn note_late_answer(
+    /// So many `bytes` have arrived after a stall of `wait`. The port is busy if they were large packets, and have met a queue or
+    /// been held up for longer than a few losses explain. It is too if any have met a queue that leaves no time for repairs.
+    #[inline]
+    fn note_delivery(
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         route: Route,
         open: &mut Connection<S>,
+        bytes: usize,
+        wait: Duration,
     ) {
-        let round_trip = cx.link.average_round_trip(&mut open.stream);
-        cx.traffic(route.peer).note_late_answer(round_trip, cx.clock.now());
+        if wait <= TICK || open.path != Path::Direct {
+            return;
+        }
+        let (round_trip, now) = (cx.link.average_round_trip(&mut open.stream), cx.clock.now());
+        let (is_queued, is_large) = (cx.port(route.peer).time(round_trip), bytes >= BULK_BYTES);
+        if is_queued && (is_large || round_trip > Some(SLOW_ROUND_TRIP)) || is_large && wait >= HURRY_AFTER {
+            [cx.me, route.peer].into_iter().for_each(|end| cx.port(end).note_busy(now));
+            // TCP passes, but the answer to a test or a check may come too late.
+            cx.reach().note_pass(route.peer, now);
+        }
     }
 
     /// Writes what waits, with an acknowledgement if one is due, and returns how many bytes that was.
@@ -487,7 +501,7 @@ impl<S> Channel<S> {
             self.is_ack_due &= open.ack != self.received;
         }
         if self.is_ack_due || self.due_flags != 0 {
-            let has_inflow = !open.has_heard && cx.traffic(cx.me).has_flow(cx.clock.now());
+            let has_inflow = !open.has_heard && cx.has_busy_port(cx.me);
             let flags = self.due_flags | cx.overflow_flag() | if has_inflow { INFLOW } else { 0 };
             open.queue_bare(self.received, flags);
             (self.is_ack_due, self.due_flags) = (false, 0);
@@ -514,13 +528,9 @@ impl<S> Channel<S> {
 
     /// Asks the peer for an acknowledgement, behind the frames that wait.
     pub fn probe(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        self.ask(cx, ACK_NOW);
-    }
-
-    fn ask(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, flag: u32) {
         if let Some(open) = &mut self.connection {
             open.queue_skipped(&self.outbox);
-            self.due_flags |= flag;
+            self.due_flags |= ACK_NOW;
             self.flush(cx);
             self.watch(cx);
         }
@@ -609,33 +619,26 @@ impl<S> Channel<S> {
                 return self.fail_connect(error.kind());
             }
         };
-        (self.watchdog.held_back, self.watchdog.was_connecting, self.watchdog.had_opened) =
-            Default::default();
-        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
-        let is_queued = self.time_round_trips(cx, &mut stream);
-        if let Some(open) = &mut self.connection
-            && let receipt = cx.link.receipt(&mut open.stream)
-            && open.observe(receipt)
-        {
-            self.watchdog.credit(&open.flow, open.is_proved());
-            return cx.link.close(stream, Ending::Abort);
-        }
-        let since_struggle = cx.traffic(self.route.peer).since_struggle(cx.clock.now());
-        let flow = self.connection.as_ref().map(|open| &open.flow);
-        let is_kept = self.watchdog.excuse(flow, since_struggle, is_queued) || self.is_young(cx, &mut stream);
-        let claim = self.claim(cx.me, 0);
-        if is_kept && claim.wants_room {
-            // If this fails, the next standby asks again.
-            let _ =
-                cx.link.write(&mut stream, &[IoSlice::new(Hello::new(&cx.secret, claim, ends).as_bytes())]);
-            return cx.link.close(stream, Ending::Flush);
-        } else if is_kept {
-            return cx.link.close(stream, Ending::Abort);
-        }
-        match self.connection {
-            Some(_) if self.watchdog.is_excused() => self.watchdog.note_replacement(),
-            Some(_) => self.watchdog.note_failure(false),
-            None => {}
+        (self.watchdog.held_back, self.watchdog.was_connecting) = Default::default();
+        let round_trip = self.time_connect(cx, &mut stream);
+        if let Some(open) = &mut self.connection {
+            let receipt = cx.link.receipt(&mut open.stream);
+            if open.observe(receipt) {
+                self.watchdog.credit(&open.flow, open.is_proved());
+                return cx.link.close(stream, Ending::Abort);
+            }
+            // A successor would begin the first round trips again, or fill a busy port further with the same frames.
+            let is_busy = self.watchdog.was_queued || cx.has_busy_port(self.route.peer);
+            if cx.running < open.opened_at + round_trip * YOUNG_ROUND_TRIPS
+                || is_busy && open.flow.silence.max(self.watchdog.stall) < CROWDED_TIMEOUT
+            {
+                return cx.link.close(stream, Ending::Abort);
+            }
+            if self.watchdog.is_excused() {
+                self.watchdog.note_replacement();
+            } else {
+                self.watchdog.note_failure(false);
+            }
         }
         let mut path = Path::Direct;
         // Only a trial may end a fallback to TCP. A handshake would wait behind all that the provider has yet to deliver.
@@ -644,11 +647,6 @@ impl<S> Channel<S> {
             path = Path::Rail(cx.directory.rail(self.route.peer) as u8);
         }
         self.greet(cx, stream, ends, path);
-    }
-
-    fn claim(&self, me: Process, generation: u32) -> Claim {
-        let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
-        Claim { from: me, to: peer, lane, generation, wants_room, trial: None }
     }
 
     /// Makes a stream that this end has opened the connection.
@@ -664,7 +662,9 @@ impl<S> Channel<S> {
         let lead =
             if ends == Ends::AFTER_TRIAL { TOLERATED_FAILURES + u32::from(path == Path::Direct) } else { 1 };
         self.own_generation = self.own_generation.max(self.peer_generation) + lead;
-        let hello = Hello::new(&cx.secret, self.claim(cx.me, self.own_generation), ends);
+        let (Route { peer, lane }, generation) = (self.route, self.own_generation);
+        let hello =
+            Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation, trial: None }, ends);
         self.adopt(cx, (stream, path), self.own_generation, Greeting::new(hello, true));
     }
 
@@ -678,31 +678,23 @@ impl<S> Channel<S> {
         self.watch(cx);
     }
 
-    /// Whether the connection has had only a few round trips. Its successor, on `connect`, would begin them
-    /// again and get no further. They are timed by the connect, since the connection may remember a queue
-    /// that has gone. It may be dead, though, so where those round trips take seconds, the last standby that
-    /// can still be in time replaces it at any age.
-    fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connect: &mut S) -> bool {
-        let round_trip = cx.link.average_round_trip(connect).unwrap_or_default();
-        let youth = round_trip * YOUNG_ROUND_TRIPS;
-        self.connection.as_ref().is_some_and(|open| cx.running < open.opened_at + youth)
-            && !(youth > HURRY_AFTER && self.watchdog.is_last_chance(round_trip))
-    }
-
-    /// Returns whether a connect that has just opened has met a long queue. The connection may remember a
-    /// quieter time.
-    fn time_round_trips(
+    /// Returns the round trip of a connect that has just opened. A queue shows a busy port only if either end is moving large
+    /// frames, since a route that has become longer looks the same.
+    fn time_connect(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         connect: &mut S,
-    ) -> bool {
+    ) -> Duration {
         let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
-        let latest = cx.link.round_trip(connect);
-        if self.connection.is_none() {
-            self.watchdog.note_handshake(latest.unwrap_or_default());
+        let latest = cx.link.round_trip(connect).or_else(|| cx.link.average_round_trip(connect));
+        let (port, round_trip) = (cx.port(self.route.peer), latest.unwrap_or_default());
+        port.time(earlier);
+        self.watchdog.was_queued = port.time(latest);
+        if self.watchdog.was_queued && (self.watchdog.peer_has_inflow || cx.has_busy_port(cx.me)) {
+            port.note_busy(cx.clock.now());
         }
-        cx.traffic(self.route.peer).note_round_trip(earlier);
-        cx.traffic(self.route.peer).note_connect(latest) > Some(LONG_QUEUE_DELAY)
+        self.watchdog.note_answer(round_trip);
+        round_trip
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -719,7 +711,7 @@ impl<S> Channel<S> {
             cx.link.close(stream, Ending::Abort);
             return false;
         }
-        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
+        self.watchdog.note_answer(cx.link.average_round_trip(&mut stream).unwrap_or_default());
         match &self.connection {
             // The two connects have crossed, which says nothing against the link.
             Some(open) if open.generation == generation => {}
@@ -736,7 +728,7 @@ impl<S> Channel<S> {
             stream = cx.link.identify(stream, self.route.peer, self.route.lane);
         }
         let round_trip = cx.link.round_trip(&mut stream).filter(|_| path == Path::Direct);
-        cx.traffic(self.route.peer).note_round_trip(round_trip);
+        cx.port(self.route.peer).time(round_trip);
         self.adopt(cx, (stream, path), generation, Greeting::new(*hello, false));
         // The welcome leaves alone. It is shorter than the hello, so a link that passed that does not lose it for its size.
         self.flush(cx);
@@ -775,7 +767,7 @@ impl<S> Channel<S> {
             self.watchdog.since_connect = Duration::ZERO;
             // Its trial has just carried packets of full size both ways, so only the full port can hold it up.
             if self.is_crowded(cx) {
-                self.watchdog.excuse_slow_path();
+                self.watchdog.note_slow_detour();
             }
         }
         // The new connection starts at the oldest frame, and writes from the outbox alone.
@@ -875,7 +867,7 @@ impl<S> Channel<S> {
     }
 
     /// Lets `step` of running time pass, and says whether a standby connection should be opened.
-    pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
+    pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> bool {
         self.check_fallback(cx);
         if cx.is_local(self.route.peer) {
             // Envelopes from this node say nothing of its links.
@@ -895,76 +887,50 @@ impl<S> Channel<S> {
                 self.hang_up(cx);
             }
         }
-        if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
-            cx.traffic(cx.me).note_flow(cx.clock.now());
-            if cx.traffic(cx.me).should_yield(cx.clock.now()) {
-                self.ask(cx, YIELD);
-            }
+        if std::mem::take(&mut self.inflow_bytes) >= BULK_BYTES {
+            cx.port(cx.me).note_busy(cx.clock.now());
         }
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
         if self.ack_age >= ACK_DELAY {
             self.is_ack_due = true;
         }
-        if let Some(open) = self.connection.as_mut().filter(|open| open.is_yielding)
-            && !cx.traffic(self.route.peer).should_yield(cx.clock.now())
-        {
-            cx.link.limit_rate(&mut open.stream, None);
-            open.is_yielding = false;
-        }
         if self.signed_at.take_if(|&mut time| cx.running >= time + SIGNED_TIME).is_some() {
             self.is_retiring = self.connection.is_some();
         }
-        if let Some(open) = self.connection.as_mut().filter(|_| self.outbox.is_empty()) {
-            let was_silent_long = open.flow.is_long_silent();
-            if open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream)) {
-                self.abort(cx);
-            } else if was_silent_long && !open.flow.is_silent() {
-                Self::note_late_answer(cx, self.route, open);
-            }
-        }
-        // The peer's channel may be the stalled one, if this end's acknowledgements cannot get through.
-        if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
-            cx.traffic(self.route.peer).ask_to_yield(cx.clock.now());
+        if (self.watchdog.has_failed() || !self.connects.is_empty()) && !self.outbox.is_empty() {
+            // An answer that this process has had no time to read must pass neither for a loss nor for a paused peer.
+            self.serve(cx);
         }
         if self.outbox.is_empty() {
-            return Need::None;
+            if let Some(open) = &mut self.connection
+                && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
+            {
+                self.abort(cx);
+            }
+            return false;
         }
         if self.wait == Wait::Room {
             self.watchdog.wait_for_room(step);
-            return Need::None;
+            return false;
         }
         if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
-            return Need::None;
+            return false;
         }
         self.watchdog.note_silence(step, cx.reach().silence(self.route.peer));
         let now = cx.clock.now();
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
-            let was_silent_long = open.flow.is_long_silent();
-            let works = open.observe(receipt);
-            if works && was_silent_long {
-                Self::note_late_answer(cx, self.route, open);
-            }
-            if open.flow.is_struggling {
-                cx.reach().note_pass(self.route.peer, now);
+            let (works, wait) =
+                (open.observe(receipt), self.watchdog.waited() - step.min(self.watchdog.waited()));
+            if !works && !self.watchdog.has_failed() {
+                self.watchdog.taken_end = Some(open.first_untaken(&self.outbox, receipt));
             }
             let wants_probe = open.flow.wants_probe(step, receipt);
-            // A queue can be too short to time.
-            if open.flow.is_struggling && (open.flow.has_recovered || cx.traffic(self.route.peer).has_queue())
-            {
-                let round_trip = cx.link.average_round_trip(&mut open.stream);
-                // Behind a long queue few get far enough to lose packets and recover, so old losses count too.
-                if open.flow.has_new_losses || cx.traffic(self.route.peer).is_queued(round_trip) {
-                    cx.traffic(self.route.peer).note_struggle(round_trip, now);
+            if self.watchdog.credit(&open.flow, open.is_proved()) {
+                Self::note_delivery(cx, self.route, open, open.flow.fresh_bytes as usize, wait);
+                if self.ticket.is_some() {
+                    self.vouch(cx);
                 }
-            }
-            if receipt.undelivered_bytes >= STRUGGLE_BYTES && cx.traffic(self.route.peer).should_yield(now) {
-                let rate = open.flow.fresh_bytes * 1000 / step.max(TICK).as_millis() as u64;
-                cx.link.limit_rate(&mut open.stream, Some(LEAST_RATE.max(rate / 2)));
-                open.is_yielding = true;
-            }
-            if self.watchdog.credit(&open.flow, open.is_proved()) && self.ticket.is_some() {
-                self.vouch(cx);
             }
             if works {
                 self.drop_connects(&mut cx.link);
@@ -976,55 +942,33 @@ impl<S> Channel<S> {
             self.watchdog.restart();
         } else if self.wait == Wait::NodeConnectLimit {
             if cx.node_connect_limit(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
-                self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
+                self.watchdog.wait_at_node(cx.has_busy_port(self.route.peer));
             }
-        } else if self.watchdog.since_connect >= MISSED_CONNECT_TIME {
-            // If this process has been kept from running, the connect may have opened long ago.
-            self.advance_connects(cx);
-            self.watch(cx);
-            if !self.connects.is_empty() && !cx.is_local(self.route.peer) {
-                cx.node_connect_limit(self.route).note_miss();
-            }
+        } else if self.watchdog.since_connect >= MISSED_CONNECT_TIME
+            && !self.connects.is_empty()
+            && !cx.is_local(self.route.peer)
+        {
+            cx.node_connect_limit(self.route).note_miss();
         }
-        // A busy process can take many ticks to come to a channel, whose handshake may have been answered long ago.
-        let has_opened = self.find_open_connect(&mut cx.link).is_some();
-        if std::mem::replace(&mut self.watchdog.had_opened, has_opened) && has_opened {
-            self.serve(cx);
-        }
-        let is_connecting = !has_opened && !self.connects.is_empty();
+        let is_connecting = !self.connects.is_empty();
         self.watchdog.has_lost_packets |= std::mem::replace(&mut self.watchdog.was_connecting, is_connecting)
             && is_connecting
             || self.connection.as_ref().is_some_and(|open| open.is_unanswered);
-        let is_connect_queued = cx.traffic(self.route.peer).is_deep(now)
-            && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());
-        if cx.traffic(self.route.peer).is_deep(now) {
-            // TCP passes, but the answer to a check would come too late.
-            cx.reach().note_pass(self.route.peer, now);
-        }
-        if self.watchdog.needs_room() {
-            cx.traffic(self.route.peer).ask_to_yield(now);
-        }
+        self.watchdog.note_calm(cx.port(self.route.peer).calm(now));
         self.report_if_due(cx);
-        if self.streams() == 0 {
-            return Need::None;
-        }
-        if is_connect_queued {
-            // One connect will do. The SYNs of hurried ones would keep the queue as deep as it is.
-            self.connects.drain(1..).for_each(|stream| cx.link.close(stream, Ending::Abort));
-            return Need::None;
-        }
         let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);
-        match self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear) {
-            // A link that drops only large packets would open the standby, which would end the detour.
-            Need::Early if cx.advice(self.route.peer).get().is_detour() && !self.is_on_full_link(cx) => {
-                Need::None
-            }
-            need => need,
-        }
+        let flow = self.connection.as_ref().map(|open| &open.flow);
+        // A link that drops only large packets would open the standby, which would end the detour.
+        let keeps_detour = cx.advice(self.route.peer).get().is_detour()
+            && !self.is_on_full_link(cx)
+            && self.watchdog.since_connect.min(flow.map_or(Duration::MAX, |it| it.silence)) < HURRY_AFTER;
+        self.streams() > 0
+            && !keeps_detour
+            && self.watchdog.wants_standby(flow, is_dear, !self.connects.is_empty())
     }
 
-    pub fn is_on_full_link<L, C>(&self, cx: &Context<L, C>) -> bool {
-        self.watchdog.is_excused() || cx.traffic(self.route.peer).has_queue()
+    pub fn is_on_full_link<L>(&self, cx: &Context<L, impl Clock>) -> bool {
+        self.watchdog.is_excused() || self.watchdog.was_queued || cx.has_busy_port(self.route.peer)
     }
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {

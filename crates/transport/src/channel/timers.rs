@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::limits::{EARLY_STANDBYS, IDLE_TICK, LONGEST_TICK, TICK};
+use super::limits::{IDLE_TICK, LONGEST_TICK, TICK};
 use super::state::{Channel, Wait};
-use super::watchdog::Need;
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
 
@@ -43,6 +42,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// A random part of `time`.
     fn part_of(&mut self, time: Duration) -> Duration {
         time * roll(&mut self.dice) / (1 << 16)
+    }
+
+    /// Returns whether the [budget](super::budget) allows a channel one more repair.
+    pub(super) fn pay_for_repair(&self, route: Route) -> bool {
+        let pay = |need| self.cx.budget(route.peer).pay(need, self.cx.clock.now());
+        self.channels.get(&route).is_some_and(|channel| pay(channel.watchdog.urgency()))
     }
 
     /// Standbys are opened at a random time before the next tick. If all were opened at the tick, their first
@@ -156,20 +161,21 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.running += step;
         self.age_pending_accepts(step);
 
-        let mut early = Vec::new();
+        let mut stalled = Vec::new();
         for route in Vec::from_iter(self.awake.iter().copied()) {
-            match self.update(route, |channel, cx| (channel.tick(cx, step), channel.watchdog.stall)) {
-                Some((Need::Overdue, _)) => self.plan_standby(route, now),
-                Some((Need::Early, stall)) => early.push((Reverse(stall), route)),
-                Some((Need::None, _)) | None => {}
+            let wait = self.update(route, |channel, cx| {
+                channel.tick(cx, step).then_some(channel.watchdog.since_connect)
+            });
+            stalled.extend(wait.flatten().map(|wait| (Reverse(wait), route)));
+        }
+        // A detour serves all channels of a link, so it has the first claim on the budget.
+        self.tick_detours();
+        stalled.sort_unstable();
+        for (_, route) in stalled {
+            if self.pay_for_repair(route) {
+                self.plan_standby(route, now);
             }
         }
-        // When many stall at once the link is full, and more connects would fill it further.
-        early.sort_unstable();
-        for (_, route) in early.into_iter().take(EARLY_STANDBYS) {
-            self.plan_standby(route, now);
-        }
-        self.tick_detours();
         self.tick_tunnels(step);
         self.relieve_pressure();
         self.end_shortage();

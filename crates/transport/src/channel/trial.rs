@@ -146,7 +146,7 @@ impl Trial {
             Path::Relay { rails, .. } => Connect::OnRail(rails[usize::from(!is_to_relay)].into()),
         };
         let (generation, trial) = ((bytes.div_ceil(PADDING_UNIT_BYTES) as u32) << SERIAL_BITS, Some(path));
-        let claim = Claim { from: cx.me, to: peer, lane, generation, wants_room: false, trial };
+        let claim = Claim { from: cx.me, to: peer, lane, generation, trial };
         let stream = cx.link.connect(listener, lane, connect)?;
         Ok((
             Self {

@@ -6,19 +6,21 @@
 
 use std::time::Duration;
 
+use super::budget::Need;
 use super::calm::Explained;
 use super::limits::{
-    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE, FLOW_MEMORY,
+    BULK_BYTES, CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE,
     HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_CHANCE, LAST_RECONNECT_PAUSE, LEAST_CALM, LINK_TIMEOUT,
-    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STALL, LONGEST_STANDBY_DELAY,
-    LONGEST_TICK, MISSED_CONNECT_TIME, NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION,
-    PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP,
-    SMALL_PACKET_BYTES, STANDBY_DELAY, STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES,
-    UNREAD_TIME,
+    LONGEST_COUNTED_WAIT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_STALL, LONGEST_STANDBY_DELAY,
+    LONGEST_TICK, NODE_CONNECT_LIMIT_TIMEOUT, OWED_ROUND_TRIPS, PROBATION, PROBE_INTERVAL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, STANDBY_DELAY, TICK, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
+use super::record::is_before;
 use crate::link::{Connect, Receipt};
 
 /// What is known of one connection.
+#[derive(Default)]
 pub(super) struct Flow {
     pub age: Duration,
     /// What the last receipt showed as delivered. `None` if frames have been acknowledged since, and no
@@ -32,38 +34,13 @@ pub(super) struct Flow {
     /// How long nothing has waited, although frames are unacknowledged.
     settled: Duration,
     has_zero_window: bool,
-    /// The count of resent packets, by the last receipt that showed a delivery.
-    resent_packets: u32,
-    /// What the last receipt showed to have arrived, and whether that was large packets while others were lost.
+    /// What the last receipt showed to have arrived.
     pub fresh_bytes: u64,
-    pub is_struggling: bool,
-    /// Whether the connection had lost packets before that too. A link that passes only the start of each
-    /// connection never allows that.
-    pub has_recovered: bool,
-    /// Like `resent_packets`, but kept when frames are acknowledged. And whether the last receipt showed
-    /// more.
-    known_losses: u32,
-    pub has_new_losses: bool,
 }
 
 impl Flow {
     pub fn new() -> Self {
-        let (age, silence, settled, resent_packets) = Default::default();
-        Self {
-            age,
-            delivered_bytes: Some(0),
-            silence,
-            relay_heard_at: age,
-            peer_heard_at: age,
-            settled,
-            has_zero_window: false,
-            resent_packets,
-            fresh_bytes: 0,
-            is_struggling: false,
-            has_recovered: false,
-            known_losses: 0,
-            has_new_losses: false,
-        }
+        Self::after_handshake(0)
     }
 
     pub fn is_silent(&self) -> bool {
@@ -72,45 +49,21 @@ impl Flow {
 
     /// Whether the connection has delivered more than a handshake and a few short frames.
     pub fn has_carried_bulk(&self) -> bool {
-        self.delivered_bytes.is_some_and(|bytes| bytes >= STRUGGLE_BYTES as u64)
-    }
-
-    pub fn is_long_silent(&self) -> bool {
-        self.silence >= HURRY_AFTER
-    }
-
-    pub fn needs_room(&self) -> bool {
-        self.is_long_silent() && self.silence < LINK_TIMEOUT
+        self.delivered_bytes.is_some_and(|bytes| bytes >= 2 * BULK_BYTES as u64)
     }
 
     /// For a connection whose handshake, of `written_bytes`, has just ended. It has yet to show that it carries frames.
     pub fn after_handshake(written_bytes: u64) -> Self {
-        Self { delivered_bytes: Some(written_bytes), ..Self::new() }
-    }
-
-    /// Whether bytes wait, and a receipt shows no more delivered than the last.
-    pub fn is_unmoved(&self, written_bytes: u64, receipt: Receipt) -> bool {
-        let delivered_bytes = written_bytes.checked_sub(receipt.undelivered_bytes as u64);
-        receipt.undelivered_bytes > 0 && delivered_bytes.is_some() && delivered_bytes == self.delivered_bytes
+        Self { delivered_bytes: Some(written_bytes), ..Self::default() }
     }
 
     /// Takes a receipt, and returns whether it shows that the stream works.
     pub fn observe(&mut self, written_bytes: u64, receipt: Receipt) -> bool {
         let delivered_bytes = written_bytes.saturating_sub(receipt.undelivered_bytes as u64);
-        let fresh_bytes = self.delivered_bytes.map_or(0, |earlier| delivered_bytes.saturating_sub(earlier));
-        let has_advanced = fresh_bytes > 0;
-        self.is_struggling = receipt.undelivered_bytes.min(2 * fresh_bytes as usize) >= STRUGGLE_BYTES
-            && receipt.resent_packets > self.resent_packets;
-        self.has_recovered = self.resent_packets > 0;
-        self.fresh_bytes = fresh_bytes;
-        self.has_new_losses = receipt.resent_packets > self.known_losses;
-        if has_advanced {
-            self.known_losses = self.known_losses.max(receipt.resent_packets);
-            self.resent_packets = self.resent_packets.max(receipt.resent_packets);
-        }
+        self.fresh_bytes = self.delivered_bytes.map_or(0, |earlier| delivered_bytes.saturating_sub(earlier));
         self.delivered_bytes = self.delivered_bytes.max(Some(delivered_bytes));
         self.has_zero_window = receipt.zero_window_age.is_some();
-        if has_advanced || receipt.undelivered_bytes == 0 {
+        if self.fresh_bytes > 0 || receipt.undelivered_bytes == 0 {
             self.silence = Duration::ZERO;
         } else if let Some(age) = receipt.zero_window_age {
             self.silence = self.silence.min(age);
@@ -127,7 +80,7 @@ impl Flow {
         written_bytes: u64,
         receipt: impl FnOnce() -> Receipt,
     ) -> bool {
-        self.silence_after(step, written_bytes, receipt) >= LINK_TIMEOUT + LONGEST_EXCUSE
+        self.silence_after(step, written_bytes, receipt) >= LINK_TIMEOUT + LONGEST_ROUND_TRIP
     }
 
     /// Whether some of `written_bytes`, or the handshake's, have yet to be seen delivered.
@@ -161,28 +114,24 @@ impl Flow {
             self.peer_heard_at = self.age;
         }
         self.silence = silence.min(self.age - self.relay_heard_at.min(self.peer_heard_at));
-        self.is_struggling = false;
+        self.fresh_bytes = 0;
         !self.is_silent()
     }
 
     /// Whether it is time to write something, only to see that it still arrives.
     pub fn wants_probe(&mut self, step: Duration, receipt: Receipt) -> bool {
-        self.settled = if receipt.undelivered_bytes == 0 { self.settled + step } else { Duration::ZERO };
+        self.settled = match receipt.undelivered_bytes {
+            // The bytes may have arrived only just now.
+            0 if self.settled.is_zero() => TICK,
+            0 => self.settled + step,
+            _ => Duration::ZERO,
+        };
         let is_due = self.settled >= PROBE_INTERVAL;
         if is_due {
             self.settled = Duration::ZERO;
         }
         is_due
     }
-}
-
-/// How much a channel wants a standby connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Need {
-    None,
-    /// It wants one if the process's budget allows.
-    Early,
-    Overdue,
 }
 
 /// What is known of a channel since its peer last acknowledged something. Times are the process's running time.
@@ -193,11 +142,8 @@ pub(super) struct Watchdog {
     pub explained: Explained,
     /// How long the channel has waited for a place in the table, beyond what `stall` holds.
     queued: Duration,
-    /// How long the channel has waited for a node's connect limit, or was stalled before a late
-    /// acknowledgement, if no connect has opened since.
+    /// How long the channel has waited for a node's connect limit, if no connect has opened since.
     pub held_back: Duration,
-    /// The stall before acknowledgements that showed no new progress. It counts towards a search for a detour.
-    earlier_wait: Duration,
     /// How much of `stall` is a wait for a place in the table.
     shared: Duration,
     /// The stall when a connection that could carry frames was replaced, until another can.
@@ -211,21 +157,17 @@ pub(super) struct Watchdog {
     damages: u32,
     /// Connections that were replaced because the link was full, or by the peer.
     replacements: u32,
-    /// How much has been taken off `stall` because the link was full, since the last progress.
+    /// How much has been taken off `stall` because its path was not [calm](super::calm), since the last progress.
     excused: Duration,
-    /// How much has been taken off `stall` because the link's queue was seconds deep, or a slow detour has passed its trial.
-    excused_by_depth: Duration,
-    /// How much of `stall` this process has spent waiting for a core, and not on tries.
+    /// How long this process has waited for a core since then, and whether one wait was as long as a suspension.
     absence: Duration,
-    /// Whether one such wait has been as long as a suspension.
     was_suspended: bool,
-    /// Whether the last standby to open had met a long queue.
-    was_queued: bool,
-    /// Whether any standby has since the last progress, while no flow of this node struggled. Then other
-    /// nodes fill the link.
-    is_crowded_out: bool,
+    /// Whether the last connect to open had met a queue.
+    pub was_queued: bool,
     /// Whether the peer has said, on the latest connection, that frames are streaming into its node.
     pub peer_has_inflow: bool,
+    /// The first frame that the peer's host had not taken, when a trusted connection fell silent.
+    pub taken_end: Option<u32>,
     /// The last pause before a connect.
     pause: Duration,
     pub was_refused: bool,
@@ -235,8 +177,6 @@ pub(super) struct Watchdog {
     pub has_lost_packets: bool,
     /// Whether the last tick found a connect under way, and none has opened since.
     pub was_connecting: bool,
-    /// Whether the last tick found a connect open, and the channel has had no turn since.
-    pub had_opened: bool,
     /// How many paths the channel's search has tried, and when it tried the last.
     pub searches: usize,
     pub searched_at: Duration,
@@ -249,16 +189,9 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    /// The peer has acknowledged frames. If that `is_old_news`, the way there may have been cut since they
-    /// arrived. So the stall so far counts after all, unless a connect opens or more bytes are delivered.
-    ///
-    /// A connection's `is_first` acknowledgement is for what an earlier one has carried, so it does not put a search off either.
-    pub fn note_ack(&mut self, is_old_news: bool, is_first: bool) {
-        let earlier_wait =
-            if is_old_news || is_first { self.earlier_wait + self.stall } else { Duration::ZERO };
-        let held_back = if is_old_news { self.held_back + self.stall } else { Duration::ZERO };
-        // No acknowledgement waits for longer, and a slow link needs the rest of the time for a connect.
-        *self = Self { held_back: held_back.min(PROBE_INTERVAL), earlier_wait, ..Self::default() };
+    /// Whether an `ack` tells only what a receipt had told before the stall. The way there may have been cut since.
+    pub fn is_old_news(&self, ack: u32) -> bool {
+        !self.stall.is_zero() && self.taken_end.is_some_and(|end| !is_before(end, ack))
     }
 
     pub fn is_broken(&self) -> bool {
@@ -295,7 +228,7 @@ impl Watchdog {
     /// A relay has found the peer's host, and the peer's process is not reading.
     pub fn note_busy_peer(&mut self) {
         self.stall = self.stall.min(TICK);
-        (self.excused, self.explained, self.held_back, self.earlier_wait) = Default::default();
+        (self.excused, self.explained, self.held_back) = Default::default();
     }
 
     /// A relay that reaches the peer's node is full. The channel goes on searching, but its link is not broken.
@@ -313,7 +246,9 @@ impl Watchdog {
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
         // A node that has woken has answered a standby by now, unless the link was broken all along.
         let silence = if self.stall >= DEAR_STANDBY_DELAY { self.explained.time } else { Duration::ZERO };
-        (self.stall + silence + self.held_back.max(self.earlier_wait) >= delay || self.is_short_of_time())
+        // No queue explains damage, so a slow link only puts off its report.
+        let excused = self.excused * self.is_damaged().into();
+        (self.stall + silence + excused + self.held_back >= delay || self.is_short_of_time())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
@@ -331,17 +266,6 @@ impl Watchdog {
     pub fn can_wait_at_node(&self, has_patchy_ports: bool) -> bool {
         let is_pressed = has_patchy_ports && self.stall + self.held_back >= LONGEST_COUNTED_WAIT;
         !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT && !self.is_short_of_time()
-    }
-
-    /// Whether time is running short, and only a full link may be to blame.
-    pub fn needs_room(&self) -> bool {
-        self.stall >= HURRY_AFTER && !self.is_broken() && !self.was_refused
-    }
-
-    /// Whether the flows of other nodes should make way too. The channel goes on asking when the queue has
-    /// gone, or that would come back.
-    pub fn wants_room(&self) -> bool {
-        self.is_crowded_out && self.needs_room()
     }
 
     /// Whether new connections have not helped, for as long as a turn in the table lasts.
@@ -426,14 +350,13 @@ impl Watchdog {
         }
     }
 
-    /// Whether a full link has explained some of this stall.
+    /// Whether a full or slow link, or a wait for a core, has explained some of this stall.
     pub fn is_excused(&self) -> bool {
-        !(self.excused + self.excused_by_depth).is_zero()
+        !self.excused.is_zero()
     }
 
-    /// Whether the link is known to be there, and full: standbys open, but behind a long queue or beside flows that struggle.
-    pub fn is_starved(&self) -> bool {
-        (self.is_crowded_out || self.is_excused()) && !self.is_damaged()
+    pub fn has_failed(&self) -> bool {
+        self.failures > 0
     }
 
     /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.
@@ -461,9 +384,7 @@ impl Watchdog {
         }
         match flow {
             Some(flow) if was_ticked => (flow.age, flow.silence) = (flow.age + step, flow.silence + step),
-            Some(flow) => {
-                *flow = Flow { delivered_bytes: None, known_losses: flow.known_losses, ..Flow::new() }
-            }
+            Some(flow) => *flow = Flow::default(),
             None => {}
         }
         was_ticked
@@ -481,77 +402,40 @@ impl Watchdog {
         if is_progress {
             (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
-                (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
-                (self.is_crowded_out, self.explained, self.held_back, self.earlier_wait) = Default::default();
+                (self.excused, self.queued, self.shared) = Default::default();
+                (self.explained, self.held_back) = Default::default();
             }
         }
         is_progress && !flow.is_silent()
     }
 
-    /// Part of a handshake has come, so the link is not cut. Whether it passes frames takes several more round trips to find
-    /// out. If those are slow, a process that is short of a core gets back the time in which it could begin none.
-    ///
-    /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged. But waits of a whole
-    /// second leave so few tries that they are excused whatever the frames' size.
-    pub fn excuse_absence(&mut self, round_trip: Option<Duration>, waiting_bytes: usize) {
-        let is_short_of_a_core = self.absence >= NOTABLE_ABSENCE;
-        let is_held_up = is_short_of_a_core && round_trip > Some(SLOW_ROUND_TRIP) || self.is_excused();
-        if (is_short_of_a_core && self.was_suspended || is_held_up && waiting_bytes <= SMALL_PACKET_BYTES)
-            && !self.is_damaged()
-        {
-            let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
-            (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
+    /// Brings the stall down to `rest`, unless more than `allowance` would then have been excused in all.
+    fn excuse(&mut self, rest: Duration, allowance: Duration) {
+        let part =
+            self.stall.saturating_sub(rest).min(allowance.min(LONGEST_EXCUSE).saturating_sub(self.excused));
+        (self.stall, self.excused) = (self.stall - part, self.excused + part);
+    }
+
+    /// The peer's port was last seen to be busy `calm` ago, so no more than that counts. A full link neither damages nor refuses.
+    pub fn note_calm(&mut self, calm: Duration) {
+        if calm < self.stall && !self.is_damaged() && !self.was_refused && self.excused < LONGEST_EXCUSE {
+            self.excuse(calm, LONGEST_EXCUSE);
+            // A node that wakes to a full port needs as long as any other.
+            (self.held_back, self.explained.time) = Default::default();
         }
     }
 
-    /// Whether a standby that has just opened has the time for a handshake and a frame, and the next one
-    /// would not.
-    pub fn is_last_chance(&self, round_trip: Duration) -> bool {
-        (2 * round_trip..3 * round_trip + STANDBY_DELAY).contains(&self.time_left())
+    /// Part of a handshake has come after a `round_trip`, so the link is not cut. Whether it passes frames takes some tries to find
+    /// out. The channel gets the time for them, if answers are slow or its process has been kept from its core.
+    pub fn note_answer(&mut self, round_trip: Duration) {
+        let tries = if round_trip > SLOW_ROUND_TRIP { round_trip * OWED_ROUND_TRIPS } else { Duration::ZERO };
+        let is_absent = self.was_suspended && self.absence >= LONGEST_TICK && !self.is_damaged();
+        self.excuse(Duration::ZERO, tries + self.absence * is_absent.into());
     }
 
-    /// A connect has opened, so the peer's port can be reached. Takes off the stall what a full link
-    /// explains, and returns whether the silent `flow` beside it should be left to recover.
-    pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Duration, is_queued: bool) -> bool {
-        // A node that wakes to a full port needs as long as any other.
-        if is_queued {
-            self.explained.time = Duration::ZERO;
-        }
-        // A full link does not end connections.
-        if flow.is_none() && self.failures > 0 {
-            return false;
-        }
-        self.is_crowded_out |= is_queued && since_struggle >= FLOW_MEMORY;
-        let by_struggle = self.stall.saturating_sub(since_struggle);
-        // One slow handshake may be chance.
-        let has_queue =
-            std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
-        let by_queue = if has_queue { self.stall.saturating_sub(QUEUED_STALL) } else { Duration::ZERO };
-        let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
-        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
-        let is_full = is_queued || self.stall < STANDBY_DELAY && !excuse.is_zero();
-        is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_TIMEOUT)
-    }
-
-    /// Excuses a stall behind a deep queue. Other channels' answers take seconds, so this one's answers and
-    /// connects may be in the same queue. But the others may have been slow because of losses, so a channel
-    /// that `has_stream` is excused only once a connect of its own is slow too. Returns whether to wait for
-    /// that connect.
-    pub fn excuse_by_depth(&mut self, has_stream: bool, has_connect: bool) -> bool {
-        if self.was_refused || self.is_damaged() || self.excused_by_depth == LONGEST_DEEP_EXCUSE {
-            return false;
-        }
-        if has_stream && !(has_connect && self.since_connect >= MISSED_CONNECT_TIME) {
-            return has_connect;
-        }
-        self.excuse_slow_path();
-        has_connect
-    }
-
-    /// Gives the channel time for another try on a path that is known to work, however slowly.
-    pub fn excuse_slow_path(&mut self) {
-        let excuse = self.stall.saturating_sub(HURRY_AFTER).min(LONGEST_DEEP_EXCUSE - self.excused_by_depth);
-        (self.stall, self.excused_by_depth) = (self.stall - excuse, self.excused_by_depth + excuse);
+    /// Gives the channel time for another try on a detour that is known to work, however slowly.
+    pub fn note_slow_detour(&mut self) {
+        self.excuse(HURRY_AFTER, LONGEST_EXCUSE);
     }
 
     /// How long a connection must work before its receipts count as progress. That grows without bound in the
@@ -560,15 +444,29 @@ impl Watchdog {
         PROBATION * self.failures.min(1).max(self.failures.saturating_sub(TOLERATED_FAILURES))
     }
 
-    /// How much the channel wants a standby connection. `is_dear` says that much would have to be sent again.
-    pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
+    /// How much the channel wants any repair that it asks for.
+    pub fn urgency(&self) -> Need {
+        match () {
+            () if self.is_short_of_time() && !self.is_broken() => Need::LastChance,
+            () if self.stall + self.held_back >= HURRY_AFTER => Need::Overdue,
+            () => Need::Early,
+        }
+    }
+
+    /// Whether the channel wants a standby connection. `is_dear` says that much would have to be sent again.
+    pub fn wants_standby(&self, flow: Option<&Flow>, is_dear: bool, has_connect: bool) -> bool {
         let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
+        let quiet = silence.min(self.since_connect);
         if self.explained.is_silent {
             // In case only its heartbeats are lost, in a job that has no timeouts.
-            return if silence.min(self.since_connect) >= LINK_TIMEOUT { Need::Early } else { Need::None };
+            return quiet >= LINK_TIMEOUT;
         }
         let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER
             || self.is_short_of_time();
+        if self.is_excused() && !is_hurried {
+            // Until the path is calm there is one try at a time, which the kernel repeats ever more slowly.
+            return !has_connect && quiet >= CROWDED_TIMEOUT;
+        }
         let timeout = match flow {
             Some(flow) if flow.has_zero_window => LONGEST_STANDBY_DELAY,
             Some(_) if is_dear && !is_hurried => DEAR_STANDBY_DELAY,
@@ -576,15 +474,7 @@ impl Watchdog {
             _ => STANDBY_DELAY,
         };
         let gap = if is_hurried { HURRIED_STANDBY_DELAY } else { STANDBY_DELAY };
-        // All channels to a node that has just woken are overdue at once, and the other end's connect would do as well.
-        let has_just_woken = !self.explained.time.is_zero() && self.stall < STANDBY_DELAY;
-        if silence.min(self.since_connect) >= LONGEST_STANDBY_DELAY && !has_just_woken {
-            Need::Overdue
-        } else if !self.is_broken() && silence >= timeout && self.since_connect >= gap {
-            Need::Early
-        } else {
-            Need::None
-        }
+        quiet >= LONGEST_STANDBY_DELAY || !self.is_broken() && silence >= timeout && self.since_connect >= gap
     }
 
     /// Whether it is time to say, or say again, that the link is broken.

@@ -616,12 +616,6 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
-    fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
-        if let Stream::Plain(stream) = stream {
-            self.inner.limit_rate(stream, rate);
-        }
-    }
-
     fn mtu(&self) -> Option<usize> {
         self.inner.mtu()
     }

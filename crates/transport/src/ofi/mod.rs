@@ -464,10 +464,6 @@ impl Link for Ofi {
         self.with_socket(stream, Tcp::lost_packets)
     }
 
-    fn limit_rate(&mut self, stream: &mut Stream, rate: Option<u64>) {
-        self.with_socket(stream, |tcp, socket| tcp.limit_rate(socket, rate));
-    }
-
     fn mtu(&self) -> Option<usize> {
         self.cx.tcp.mtu()
     }

@@ -226,10 +226,6 @@ impl Link for Tcp {
         let _ = stream.socket().and_then(|socket| socket.set_tcp_quickack(true));
     }
 
-    fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
-        let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
-    }
-
     fn mtu(&self) -> Option<usize> {
         self.directory.mtu(self.me)
     }

@@ -6,7 +6,7 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::{Attempt, Purpose, Want};
-use crate::channel::limits::{DEEP_QUEUE_DELAY, LIKELY_RELAYS, SWEEP_CHECKS, SWEEP_WIDTH};
+use crate::channel::limits::{LIKELY_RELAYS, SLOW_ROUND_TRIP, SWEEP_CHECKS, SWEEP_WIDTH};
 use crate::channel::{Channels, Path, Route};
 use crate::link::{Clock, Ending, Link};
 
@@ -106,9 +106,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let detour = match turn % 4 {
             _ if turn == 0 => Some(self.cx.advice(peer).get().path).filter(|&path| path != Path::Direct),
             // A relay cannot see that the peer's port is full, so the link itself is tried first.
-            _ if turn == 1 && (self.detours.latest_path.is_none() || self.cx.traffic(peer).has_queue()) => {
-                None
-            }
+            _ if turn == 1 && (self.detours.latest_path.is_none() || self.cx.has_busy_port(peer)) => None,
             // The agents may learn of a node's last link only after the search has passed the likely paths.
             1 => self.search_step(route, turn / 4 % (LIKELY_RELAYS + self.cx.directory.rails())),
             2 => None,
@@ -131,9 +129,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         {
             return false;
         }
-        let (timed, traffic) = (self.cx.link.round_trip(&mut test.stream), self.cx.traffic(peer));
-        traffic.note_round_trip(timed);
-        traffic.is_queued(timed) || timed.unwrap_or(self.cx.running - test.started_at) >= DEEP_QUEUE_DELAY
+        let timed = self.cx.link.round_trip(&mut test.stream);
+        self.cx.port(peer).time(timed)
+            || timed.unwrap_or(self.cx.running - test.started_at) >= SLOW_ROUND_TRIP * 4 / 5
     }
 
     pub(super) fn pass_test(&mut self, peer: Process) {

@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::{Attempt, Purpose};
 use crate::channel::limits::{
-    FLOW_MEMORY, LINK_TIMEOUT, LONG_QUEUE_DELAY, SEARCHED_NODES, STANDBY_DELAY, SWEEP_AFTER, SWEEP_TIME, TICK,
+    FLOW_MEMORY, LINK_TIMEOUT, QUEUE_DELAY, SEARCHED_NODES, STANDBY_DELAY, SWEEP_AFTER, SWEEP_TIME, TICK,
 };
 use crate::channel::path::scattered;
 use crate::channel::reach::since;
@@ -124,7 +124,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Begins this tick's trials, for the peer that this process has longest failed to reach.
     pub(super) fn sweep(&mut self) {
         if !self.are_relays_scarce()
-            || self.detours.round_trip >= LONG_QUEUE_DELAY
+            || self.detours.round_trip >= QUEUE_DELAY
             || self.shared_sweep().is_none()
         {
             return;

@@ -361,9 +361,7 @@ fn nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one() {
     assert!(job.reports.iter().all(|report| report.peer == 63));
 }
 
-/// A known issue: there a connect that fails may have found no room, so the connect limit keeps its pace.
 #[test]
-#[should_panic(expected = "late")]
 fn blocked_ports_are_reported_in_time_behind_a_queue() {
     let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), Weather::FINE, 0);
     job.send(0, 64, 8);

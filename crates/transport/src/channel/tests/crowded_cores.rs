@@ -50,8 +50,8 @@ fn a_slow_and_lossy_link_is_not_broken_by_waits_for_a_core() {
 
 #[test]
 fn nor_is_the_slowest_on_which_shorter_waits_are_not_excused() {
-    assert_eq!(false_alarms(limits::SLOW_ROUND_TRIP / 2, ms(1500), 2000), 0);
-    assert_eq!(false_alarms(limits::SLOW_ROUND_TRIP / 2, ms(700), 2000), 0);
+    assert_eq!(false_alarms(ms(50), ms(1500), 2000), 0);
+    assert_eq!(false_alarms(ms(50), ms(700), 2000), 0);
 }
 
 /// Without the excuse, these are the only alarms in 40,000 seeds for each length of wait.
@@ -62,9 +62,7 @@ fn nor_is_a_quicker_one_by_waits_of_over_a_second() {
     }
 }
 
-/// A known issue: three losses in a row, or a new connection after two, take longer than a fault may.
 #[test]
-#[should_panic(expected = "false alarms")]
 fn nor_is_one_whose_round_trip_takes_over_a_second() {
     let alarms = false_alarms(ms(600), ms(1), 300);
     assert!(alarms == 0, "{alarms} false alarms");
@@ -235,9 +233,7 @@ fn nor_that_of_damage() {
     }
 }
 
-/// A known issue, with or without the excuse for waits. The tests above meet it too if they are given more seeds.
 #[test]
-#[should_panic(expected = "late")]
 fn damage_is_reported_in_time_however_the_waits_fall() {
     for seed in 0..100 {
         let mut job = Job::connected_pair(seed);
@@ -250,10 +246,7 @@ fn damage_is_reported_in_time_however_the_waits_fall() {
     }
 }
 
-/// A known issue: an initiator whose hello is damaged sees only a reset, so on a slow link its waits are
-/// excused too.
 #[test]
-#[should_panic(expected = "late")]
 fn nor_that_of_damage_to_a_new_channel_on_a_slow_link() {
     let is_late = |&seed: &u64| {
         let mut job = Job::new(2, Weather { latency: ms(100), damage: 1000, ..Weather::FINE }, seed);
@@ -272,9 +265,7 @@ fn nor_that_of_a_slow_link_that_passes_only_handshakes() {
     }
 }
 
-/// A known issue: until a frame passes, the channel sees just what it would on so slow a link that loses some.
 #[test]
-#[should_panic(expected = "late")]
 fn nor_that_of_a_slower_one() {
     let weather = Weather { flow_bytes: 250, latency: ms(100), ..Weather::FINE };
     assert!(short_frame_is_reported_in_time(weather, 0), "the report is late");

@@ -219,9 +219,7 @@ fn no_link_is_reported_while_one_slow_detour_after_another_passes_its_trial() {
     two_relays_stop_in_turn(ms(100));
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "Report {")]
 fn nor_is_one_if_round_trips_take_400_ms() {
     two_relays_stop_in_turn(ms(200));
 }

@@ -52,7 +52,7 @@ fn nor_are_those_behind_a_queue_too_short_to_time() {
 fn nor_are_those_that_other_nodes_starve_behind_a_queue_of_a_few_packets() {
     for (seed, queue) in seeds(2).zip([ms(3), ms(10)].into_iter().cycle()) {
         let mut job = crowd(false, 0, seed);
-        job.world().weather = Weather { packet_time: ms(1), queue: Some(queue), has_pacing: true, ..NARROW };
+        job.world().weather = Weather { packet_time: ms(1), queue: Some(queue), ..NARROW };
         for sender in 1..=SENDERS {
             (0..20).for_each(|_| job.send(sender, 0, 20_000));
         }
@@ -79,7 +79,6 @@ fn starved_flows_take_no_detour() {
 fn a_bad_link_into_a_full_port_still_has_a_way_round() {
     for (seed, fault) in seeds(4).zip([None, Some(1400)].into_iter().cycle()) {
         let mut job = crowd(false, 100_000, seed);
-        job.world().weather.has_pacing = true;
         job.world().bad_links.extend([([1, 0], fault)]);
         job.deliver_within(2 * MINUTE);
     }
@@ -115,9 +114,7 @@ fn a_port_that_cannot_be_reached_is_reported_in_time_beside_a_full_link_to_its_n
     job.world().jam(1, MINUTE);
     job.send(2, 1, 8);
     job.run_for(ms(4000));
-    assert!(job.world().limited_streams() > SENDERS / 2, "the others have not made way for it");
     assert!(job.run_until(ms(4000), |job| !job.reports.is_empty()) && job.reports[0].peer == 1);
-    assert!(job.run_until(MINUTE, |job| job.world().limited_streams() == 0));
 }
 
 #[test]
@@ -135,16 +132,6 @@ fn a_peer_that_has_replaced_many_connections_is_no_broken_link() {
 }
 
 #[test]
-fn nothing_yields_on_a_link_that_merely_loses_packets() {
-    let lossy = Weather { loss: 100, packet_bytes: 1500, ..Weather::FINE };
-    let mut job = Job::on_nodes(&[vec![0, 0], vec![1; SENDERS]].concat(), lossy, 0);
-    (2..2 + SENDERS).for_each(|sender| job.send(sender, 0, 400_000));
-    job.world().jam(1, MINUTE);
-    job.send(2, 1, 8);
-    assert!(!job.run_until(ms(10_000), |job| job.world().limited_streams() > 0));
-}
-
-#[test]
 fn a_full_link_excuses_a_stall_only_for_so_long() {
     for is_on_one_node in [true, false] {
         let mut job = crowd(is_on_one_node, 800_000, 0);
@@ -155,9 +142,9 @@ fn a_full_link_excuses_a_stall_only_for_so_long() {
 }
 
 /// Sender 1 loses its full packets, while the others keep the link full.
-fn size_limit_is_reported_in_time(is_on_one_node: bool, has_pacing: bool, seed: u64) -> bool {
+fn size_limit_is_reported_in_time(is_on_one_node: bool, seed: u64) -> bool {
     let mut job = crowd(is_on_one_node, 0, seed);
-    job.world().weather = Weather { has_pacing, packet_time: ms(2), ..NARROW };
+    job.world().weather = Weather { packet_time: ms(2), ..NARROW };
     for sender in 2..=SENDERS {
         (0..20).for_each(|_| job.send(sender, 0, 20_000));
     }
@@ -173,28 +160,28 @@ fn size_limit_is_reported_in_time(is_on_one_node: bool, has_pacing: bool, seed: 
 /// The others make way, and then no queue excuses the stall.
 #[test]
 fn a_size_limit_is_reported_in_time_on_a_link_that_other_nodes_fill() {
-    seeds(8).for_each(|seed| assert!(size_limit_is_reported_in_time(false, true, seed), "seed {seed}"));
+    seeds(8).for_each(|seed| assert!(size_limit_is_reported_in_time(false, seed), "seed {seed}"));
 }
 
 /// A known issue: the channel sees just what a starved one sees.
 #[test]
 #[should_panic(expected = "late")]
 fn so_it_is_if_they_make_no_way() {
-    assert!(size_limit_is_reported_in_time(false, false, 0), "the report is late");
+    assert!(size_limit_is_reported_in_time(false, 0), "the report is late");
 }
 
 /// A known issue: the large packets of its neighbours are taken to speak for the channel.
 #[test]
 #[should_panic(expected = "late")]
 fn so_is_one_that_spares_the_other_flows_of_its_node() {
-    assert!(size_limit_is_reported_in_time(true, true, 1), "the report is late");
+    assert!(size_limit_is_reported_in_time(true, 1), "the report is late");
 }
 
 /// Sender 1 loses its full packets on a link that has room, while the others of its node stream. Of every thousand packets,
 /// the link lost `earlier_loss` until 10 s before, and loses `loss` now.
 fn size_limit_on_a_roomy_link_is_reported_in_time(earlier_loss: u64, loss: u64, seed: u64) -> bool {
     const SENDERS: usize = 8;
-    let roomy = Weather { latency: ms(2), packet_bytes: 1500, has_pacing: true, ..Weather::FINE };
+    let roomy = Weather { latency: ms(2), packet_bytes: 1500, ..Weather::FINE };
     let mut job = Job::on_nodes(&[&[0][..], &[1; SENDERS]].concat(), Weather::FINE, seed);
     (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
     job.run_for(ms(3000));
@@ -222,17 +209,13 @@ fn so_it_is_if_its_neighbours_once_lost_packets() {
     assert!(seeds(8).all(is_in_time), "the report is late");
 }
 
-/// A known issue: losses that no full queue has caused pass for a struggle.
 #[test]
-#[should_panic(expected = "the report is late")]
 fn so_it_is_if_they_lose_a_few_now() {
     let is_in_time = |seed| size_limit_on_a_roomy_link_is_reported_in_time(0, 20, seed);
     assert!(seeds(8).all(is_in_time), "the report is late");
 }
 
-/// A known issue: the queue puts off the replacement, and the acknowledgement of the first frame on that clears the stall.
 #[test]
-#[should_panic(expected = "the report is late")]
 fn so_it_is_if_the_flow_dies_too_behind_a_queue() {
     let mut job = Job::connected_pair(0);
     job.world().weather.latency = ms(30);
@@ -271,47 +254,16 @@ fn that_report_is_at_most_4_seconds_late_and_in_time_without_the_queue() {
     }
 }
 
-/// The same known issue: on so long a link the replacement takes seconds with no queue.
 #[test]
-#[should_panic(expected = "late")]
 fn so_it_is_in_time_if_round_trips_have_always_taken_over_half_a_second() {
     let time = slowest_report_after_a_dead_flow(ms(300), ms(300));
     assert!(time <= ms(10_000), "the report is late, after {time:?}");
 }
 
-#[test]
-fn flows_that_make_way_for_each_other_raise_no_alarm() {
-    for (seed, is_on_one_node) in seeds(4).zip([false, true].into_iter().cycle()) {
-        let mut job = crowd(is_on_one_node, 100_000, seed);
-        job.world().weather.has_pacing = true;
-        job.deliver_within(2 * MINUTE);
-    }
-}
-
-/// The stalled channel is on the other node, so only the end that owes it an acknowledgement can ask for room.
-#[test]
-fn flows_make_way_for_a_stalled_acknowledgement() {
-    let mut job = Job::on_nodes(&[vec![0, 0], vec![1; SENDERS]].concat(), Weather { loss: 10, ..NARROW }, 0);
-    job.send(1, 2, 8);
-    job.deliver_within(ms(1000));
-    job.run_for(ms(2000));
-    // Few enough that none of them is stalled itself.
-    for sender in 3..10 {
-        job.send(sender, 0, 800_000);
-        job.run_for(ms(100));
-    }
-    assert!(!job.run_until(ms(6000), |job| job.world().limited_streams() > 0));
-    job.send(1, 2, 8);
-    job.run_for(ms(100));
-    job.members[1].mode = Mode::Stopped;
-    job.world().jam(1, MINUTE);
-    assert!(job.run_until(ACK_DELAY + ms(3000), |job| job.world().limited_streams() > 0));
-}
-
 /// The senders start one after another, each with a packet that keeps the port busy for 70 ms. The queue drops nothing.
 fn deep_queue(seed: u64) -> Job {
     let mut job = crowd(true, 0, seed);
-    job.world().weather = Weather { packet_time: ms(70), queue: Some(MINUTE), has_pacing: true, ..NARROW };
+    job.world().weather = Weather { packet_time: ms(70), queue: Some(MINUTE), ..NARROW };
     for sender in 1..=SENDERS {
         job.send(sender, 0, 6000);
         job.run_for(ms(20));
@@ -351,8 +303,7 @@ fn a_queue_that_has_drained_puts_off_no_report() {
         (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
         job.send(1, BLOCKED, 8);
         job.run_for(ms(2000));
-        job.world().weather =
-            Weather { packet_time: ms(525), queue: Some(MINUTE), has_pacing: true, ..NARROW };
+        job.world().weather = Weather { packet_time: ms(525), queue: Some(MINUTE), ..NARROW };
         for sender in 1..=SENDERS {
             job.send(sender, 0, 3000);
             job.run_for(ms(20));
@@ -416,10 +367,7 @@ fn a_deep_queue_that_other_nodes_fill_at_once_is_no_broken_link() {
     assert!(job.reports.is_empty(), "false alarm");
 }
 
-/// A known issue: the queue has dropped the flow's packets, and a connect, a hello and a frame each take a
-/// round trip of it. No neighbour is being answered, so nothing excuses the stall.
 #[test]
-#[should_panic(expected = "false alarm")]
 fn nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost() {
     let mut job = Job::connected_pair(0);
     job.world().weather.latency = ms(1500);
@@ -445,7 +393,7 @@ fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_li
     for seed in 0..12 {
         let mut job = crowd(false, 0, seed);
         let (packet_time, queue) = (Duration::from_micros(800), Some(Duration::from_micros(100)));
-        job.world().weather = Weather { packet_time, queue, has_pacing: true, ..NARROW };
+        job.world().weather = Weather { packet_time, queue, ..NARROW };
         for sender in 1..=SENDERS {
             (0..25).for_each(|_| job.send(sender, 0, 20_000));
         }
@@ -453,17 +401,14 @@ fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_li
     }
 }
 
-/// A known issue. The link has 170 kbit/s, which is a packet for each flow every two seconds, and a queue of seven packets.
 #[test]
-#[should_panic(expected = "false alarm")]
 fn thirty_flows_on_a_very_slow_link_are_no_broken_link() {
     const SENDERS: usize = 30;
     for seed in 0..64 {
         let mut job = Job::on_nodes(&[&[0][..], &[1; SENDERS]].concat(), Weather::FINE, seed);
         (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
         job.run_for(ms(3000));
-        job.world().weather =
-            Weather { packet_time: ms(70), queue: Some(ms(500)), has_pacing: true, ..NARROW };
+        job.world().weather = Weather { packet_time: ms(70), queue: Some(ms(500)), ..NARROW };
         for sender in 1..=SENDERS {
             (0..7).for_each(|_| job.send(sender, 0, 8000));
             let pause = job.world().draw(100_000);

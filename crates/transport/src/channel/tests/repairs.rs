@@ -340,17 +340,13 @@ fn channels_may_cross_or_open_in_a_crowd_on_a_long_way() {
     assert_eq!(alarms_in_slow_openings(ms(1600)), 0);
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "false alarms in 3 ways")]
 fn so_they_may_if_a_round_trip_takes_3_seconds() {
     let ways = alarms_in_slow_openings(ms(3000));
     assert!(ways == 0, "false alarms in {ways} ways");
 }
 
-/// The same known issue as above.
 #[test]
-#[should_panic(expected = "Report")]
 fn a_lone_new_channel_bears_round_trips_of_4_seconds() {
     let mut job = Job::new(2, Weather { latency: ms(2000), ..Weather::FINE }, 0);
     job.send(0, 1, 8);

@@ -34,8 +34,6 @@ pub struct Weather {
     /// A flow falls silent once it has carried so much.
     pub flow_bytes: usize,
     pub accept_queue: usize,
-    /// Whether limits on rates slow the flows. If not, the flows are like another job's, which make no way.
-    pub has_pacing: bool,
     /// How much a host holds that its process has not read.
     pub window_bytes: usize,
 }
@@ -51,7 +49,6 @@ impl Weather {
         passes_bytes: Some(usize::MAX),
         flow_bytes: usize::MAX,
         accept_queue: 4096,
-        has_pacing: false,
         window_bytes: BUFFER_BYTES,
     };
 }
@@ -76,7 +73,6 @@ struct End {
     sent_at: Duration,
     heard_at: Duration,
     resent_packets: u32,
-    rate_limit: Option<u64>,
     is_merging: bool,
     handshake_time: Option<Duration>,
 }
@@ -92,8 +88,6 @@ enum Packet {
 enum Happening {
     Arrival(Packet),
     Timeout(u64, Duration),
-    /// A flow whose rate is limited may send its next packet.
-    Release(u64),
 }
 
 #[derive(Default)]
@@ -197,11 +191,6 @@ impl World {
         self.hosts[host].streams.iter().map(|&end| self.ends[end].acknowledged_bytes).sum()
     }
 
-    /// How many open streams have a limit on their rate.
-    pub fn limited_streams(&self) -> usize {
-        self.ends.iter().filter(|end| end.rate_limit.is_some() && !end.is_closed).count()
-    }
-
     /// Whether any open stream may merge its writes.
     pub fn is_merging(&self) -> bool {
         self.ends.iter().any(|end| end.is_merging && !end.is_closed)
@@ -219,9 +208,6 @@ impl World {
                 (end, Happening::Timeout(flight, wait)) if self.ends[end].flight == Some(flight) => {
                     self.ends[end].resent_packets += 1;
                     self.transmit(end, 2 * wait);
-                }
-                (end, Happening::Release(flight)) if self.ends[end].flight == Some(flight) => {
-                    self.start_flight(end);
                 }
                 _ => {}
             }
@@ -333,12 +319,7 @@ impl World {
                 if fresh > 0 && self.weather.loss == 0 {
                     end.round_trip = now - end.sent_at;
                 }
-                let rate = end.rate_limit.filter(|_| self.weather.has_pacing && fresh > 0);
-                if let Some(rate) = rate {
-                    let time = now.max(end.sent_at + Duration::from_secs(fresh as u64) / rate as u32);
-                    end.flight = Some(self.serial + 1);
-                    self.schedule(time, index, Happening::Release(self.serial + 1));
-                } else if fresh > 0 || was_shut && window_bytes > 0 {
+                if fresh > 0 || was_shut && window_bytes > 0 {
                     self.start_flight(index);
                 }
             }
@@ -469,10 +450,6 @@ impl Link for Access {
 
     fn acknowledge_now(&mut self, _: &mut usize) {
         self.0.borrow_mut().prompt_acks += 1;
-    }
-
-    fn limit_rate(&mut self, stream: &mut usize, rate: Option<u64>) {
-        self.0.borrow_mut().ends[*stream].rate_limit = rate;
     }
 
     fn mtu(&self) -> Option<usize> {

@@ -9,8 +9,7 @@ use crate::channel::handshake::{Claim, Hello};
 use crate::channel::record::Prefix;
 use crate::link::Ends;
 
-const CLAIM: Claim =
-    Claim { from: 0, to: 1, lane: Lane::Small, generation: 1, wants_room: false, trial: None };
+const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, generation: 1, trial: None };
 
 /// Connects to the second member and says something.
 fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
