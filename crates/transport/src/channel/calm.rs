@@ -1,11 +1,10 @@
-//! A stall counts against a link, and permits repairs, only while the node at its other end is heard.
+//! A stall counts against a link, and permits repairs, only while nothing else explains it. What is left of it is *calm*.
 //!
-//! A machine that has no processor for a few seconds stalls every link to it. Only its silence may condemn it. Repairs cannot
-//! reach it, and would be waiting in front of its port when it wakes. So the time of a silence is taken off a stall, and what
-//! is left is *calm*.
+//! A machine that has no processor for a few seconds stalls every link to it. Only its silence may condemn it, and repairs would be
+//! waiting in front of its port when it wakes. But the link may be broken as well. So a silence puts off the verdict for only as long
+//! as the promise allows, once the link has had [`LEAST_CALM`](super::limits::LEAST_CALM) in which to recover.
 //!
-//! The link may be broken as well, and its error is due all the same. So a silence puts off the verdict for only as long as the
-//! promise allows, but always until the link has had [`LEAST_CALM`](super::limits::LEAST_CALM) in which to recover.
+//! A [busy port](super::port), slow answers and waits for a core show that the link is not cut. So they *excuse* a stall beyond that.
 
 use std::time::Duration;
 

@@ -75,7 +75,7 @@ impl<S> Connection<S> {
         Self {
             stream,
             generation,
-            flow: Flow::new(),
+            flow: Flow::starting_at(0),
             opened_at,
             path: Path::Direct,
             advice_version: 0,
@@ -307,7 +307,7 @@ impl<S> Connection<S> {
                 self.pending.extend(greeting.hello.proof(secret));
             }
             self.greeting = None;
-            self.flow = Flow::after_handshake(self.written_bytes);
+            self.flow = Flow::starting_at(self.written_bytes);
         }
         let source = |room: Span, sum: Option<&mut u32>| match sum {
             Some(sum) => link.read_and_sum(&mut self.stream, room, sum),

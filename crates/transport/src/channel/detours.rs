@@ -18,8 +18,8 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_ROUND_TRIP,
-    LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
+    HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_ROUND_TRIP, LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME,
+    TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -203,11 +203,7 @@ impl<S> Channel<S> {
             () if cx.link.has_rdma() && !advice.is_detour() => HURRY_AFTER,
             // A detour would share the full port, so it is a last resort.
             () if self.is_crowded(cx) && (!advice.is_detour() || cx.has_busy_port(self.route.peer)) => {
-                if watchdog.is_excused() {
-                    LINK_TIMEOUT - HURRY_AFTER
-                } else {
-                    CROWDED_TIMEOUT + STANDBY_DELAY
-                }
+                LINK_TIMEOUT - HURRY_AFTER
             }
             () if advice.is_detour() => STANDBY_DELAY,
             () => HURRY_AFTER,
@@ -217,7 +213,9 @@ impl<S> Channel<S> {
 
     /// Whether a full link may explain the stall.
     pub(super) fn is_crowded<L>(&self, cx: &Context<L, impl Clock>) -> bool {
-        self.is_on_full_link(cx) && !self.watchdog.is_damaged()
+        let Self { watchdog, route, .. } = self;
+        (watchdog.is_excused() || watchdog.was_queued || cx.has_busy_port(route.peer))
+            && !watchdog.is_damaged()
     }
 
     /// Whether frames wait, and are not seen to move.
@@ -603,10 +601,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Some(open) if path == Path::Direct => open.path != path,
             // A detour's handshake and first frame take as many round trips as a trial.
             Some(open) if open.path != Path::Direct && open.flow.silence < trial_time + TICK => false,
-            // The detour shares the full port, so it is only a last resort.
-            _ if trial_time >= DEAR_STANDBY_DELAY && channel.is_crowded(&self.cx) => {
-                channel.watchdog.stall + HURRY_AFTER >= LINK_TIMEOUT
-            }
             _ => channel.is_stuck(),
         };
         let has_room = self.has_room();
@@ -711,7 +705,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 && let Some(channel) = purpose.route().and_then(|route| self.channels.get_mut(&route))
             {
                 *heard_at = running;
-                channel.watchdog.note_busy_peer();
+                channel.watchdog.restart(TICK);
             }
         }
         self.end_attempts(|Attempt { purpose, started_at, heard_at, .. }| {

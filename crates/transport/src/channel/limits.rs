@@ -61,8 +61,8 @@ pub const LAST_CHANCE: Duration = ms(1400);
 pub const SIGNED_TIME: Duration = ms(20_000);
 
 /// What a repair takes from the [budget](super::budget) of its node, and of its pair of nodes. So unless they work, a node
-/// makes 50 a second, and 16 towards one other. A lone channel that searches makes 8.
-pub const REPAIR_COSTS: [Duration; 2] = [ms(20), ms(60)];
+/// makes 25 a second, and 12 towards one other. A lone channel that searches makes 8.
+pub const REPAIR_COSTS: [Duration; 2] = [ms(40), ms(80)];
 /// What one takes from both before it is overdue, and what one that works gives back.
 pub const EARLY_REPAIR_COST: Duration = ms(250);
 /// How far ahead of the clock that budget may be spent.
@@ -98,7 +98,7 @@ pub const BULK_BYTES: usize = 1 << 10;
 /// The most of one stall that is excused. A link that drops large packets can be full too.
 pub const LONGEST_EXCUSE: Duration = ms(80_000);
 
-/// The deepest queue that a stream is kept open for.
+/// The deepest queue that a silent stream is kept open for. Its peer may still be sending through it.
 pub const LONGEST_ROUND_TRIP: Duration = ms(20_000);
 
 /// A repair takes three round trips, and a link is owed four tries.

@@ -65,7 +65,7 @@ struct Leg<S> {
 
 impl<S> Leg<S> {
     fn new(stream: S, process: Process, unsent: Vec<u8>) -> Self {
-        Self { stream, process, unsent, written_bytes: 0, flow: Flow::new() }
+        Self { stream, process, unsent, written_bytes: 0, flow: Flow::starting_at(0) }
     }
 
     /// Copies up to one turn's worth from `source`. It fails once that has ended.

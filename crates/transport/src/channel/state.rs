@@ -15,8 +15,8 @@ use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, BULK_BYTES, CHEAP_FRAME_BYTES, CONNECTS, CROWDED_TIMEOUT, EVICTION_TIMEOUT, HURRY_AFTER,
-    LINK_TIMEOUT, MISSED_CONNECT_TIME, SIGNED_TIME, SLOW_ROUND_TRIP, TICK, TOLERATED_FAILURES, WINDOW_BYTES,
-    YOUNG_ROUND_TRIPS,
+    LINK_TIMEOUT, LONGEST_ROUND_TRIP, MISSED_CONNECT_TIME, SIGNED_TIME, SLOW_ROUND_TRIP, TICK,
+    TOLERATED_FAILURES, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
 use super::path::Path;
@@ -634,11 +634,7 @@ impl<S> Channel<S> {
             {
                 return cx.link.close(stream, Ending::Abort);
             }
-            if self.watchdog.is_excused() {
-                self.watchdog.note_replacement();
-            } else {
-                self.watchdog.note_failure(false);
-            }
+            self.watchdog.note_replacement(false);
         }
         let mut path = Path::Direct;
         // Only a trial may end a fallback to TCP. A handshake would wait behind all that the provider has yet to deliver.
@@ -672,7 +668,7 @@ impl<S> Channel<S> {
     pub fn move_to(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, stream: S, path: Path) {
         self.drop_connects(&mut cx.link);
         self.leave_connect_limits(cx);
-        self.watchdog.note_replacement();
+        self.watchdog.note_replacement(true);
         self.greet(cx, stream, Ends::AFTER_TRIAL, path);
         self.flush(cx);
         self.watch(cx);
@@ -712,14 +708,9 @@ impl<S> Channel<S> {
             return false;
         }
         self.watchdog.note_answer(cx.link.average_round_trip(&mut stream).unwrap_or_default());
-        match &self.connection {
-            // The two connects have crossed, which says nothing against the link.
-            Some(open) if open.generation == generation => {}
-            Some(open) if self.watchdog.is_excused() || open.flow.has_carried_bulk() => {
-                self.watchdog.note_replacement()
-            }
-            Some(_) => self.watchdog.note_failure(false),
-            None => {}
+        // Two connects that have crossed say nothing against the link.
+        if let Some(open) = self.connection.as_ref().filter(|open| open.generation != generation) {
+            self.watchdog.note_replacement(open.flow.has_carried_bulk());
         }
         self.drop_connects(&mut cx.link);
         self.leave_connect_limits(cx);
@@ -765,10 +756,6 @@ impl<S> Channel<S> {
         if path != Path::Direct {
             // This calls off a standby that is already planned.
             self.watchdog.since_connect = Duration::ZERO;
-            // Its trial has just carried packets of full size both ways, so only the full port can hold it up.
-            if self.is_crowded(cx) {
-                self.watchdog.note_slow_detour();
-            }
         }
         // The new connection starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
@@ -902,8 +889,10 @@ impl<S> Channel<S> {
             self.serve(cx);
         }
         if self.outbox.is_empty() {
+            // The host would go on trying to deliver acknowledgements for a quarter of an hour.
             if let Some(open) = &mut self.connection
-                && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
+                && open.flow.silence_after(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
+                    >= LINK_TIMEOUT + LONGEST_ROUND_TRIP
             {
                 self.abort(cx);
             }
@@ -939,7 +928,7 @@ impl<S> Channel<S> {
                 self.probe(cx);
             }
         } else if self.wait == Wait::ConnectLimit && cx.connect_limit(self.route).is_vouched(now) {
-            self.watchdog.restart();
+            self.watchdog.restart(Duration::ZERO);
         } else if self.wait == Wait::NodeConnectLimit {
             if cx.node_connect_limit(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
                 self.watchdog.wait_at_node(cx.has_busy_port(self.route.peer));
@@ -960,15 +949,11 @@ impl<S> Channel<S> {
         let flow = self.connection.as_ref().map(|open| &open.flow);
         // A link that drops only large packets would open the standby, which would end the detour.
         let keeps_detour = cx.advice(self.route.peer).get().is_detour()
-            && !self.is_on_full_link(cx)
+            && !self.is_crowded(cx)
             && self.watchdog.since_connect.min(flow.map_or(Duration::MAX, |it| it.silence)) < HURRY_AFTER;
         self.streams() > 0
             && !keeps_detour
             && self.watchdog.wants_standby(flow, is_dear, !self.connects.is_empty())
-    }
-
-    pub fn is_on_full_link<L>(&self, cx: &Context<L, impl Clock>) -> bool {
-        self.watchdog.is_excused() || self.watchdog.was_queued || cx.has_busy_port(self.route.peer)
     }
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
@@ -982,8 +967,9 @@ impl<S> Channel<S> {
     /// Whether the channel has had its turn in the table, and has got nowhere. A stuck one is not idle, since
     /// it keeps reconnecting.
     pub fn has_wasted_its_turn(&self, running: Duration) -> bool {
+        let is_stuck = !self.outbox.is_empty() && self.watchdog.has_failed();
         self.idle + (running - self.dormant_since.unwrap_or(running)) >= EVICTION_TIMEOUT
-            || !self.outbox.is_empty() && self.time_in_table >= EVICTION_TIMEOUT && self.watchdog.is_stuck()
+            || is_stuck && self.time_in_table.min(self.watchdog.stall) >= EVICTION_TIMEOUT
     }
 
     /// Drops the frames, and every stream.

@@ -294,7 +294,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// silent peers holds up no others for long.
     ///
     /// A suspect counts time only while it has a place, so it keeps that, or gets the next. But if half of those in the way
-    /// are stalled, the wait counts too, and the links that have not been tried go first.
+    /// are stalled, the wait counts too, and the links that have not been tried go first, but for a verdict that is near.
     pub(super) fn relieve_pressure(&mut self) {
         let is_full = !self.has_room() && (!self.is_listening || self.wants_to_connect());
         let is_jammed = !self.connect_queue.is_empty() && !self.wants_to_connect();
@@ -308,7 +308,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let jam = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
             let is_crammed = jam >= STANDBY_DELAY;
             let must_go = |it: &Channel<_>| {
-                it.has_wasted_its_turn(self.cx.running) && (is_crammed || !it.watchdog.is_suspect())
+                it.has_wasted_its_turn(self.cx.running) && !it.watchdog.keeps_place(is_crammed)
             };
             let stuck = holders().filter(|channel| must_go(channel));
             let mut stuck: Vec<_> =
@@ -318,7 +318,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 let Some(Channel { watchdog, .. }) = self.channels.get(route).map(Box::as_ref) else {
                     return false;
                 };
-                if is_crammed { watchdog.has_been_tried() } else { !watchdog.is_suspect() }
+                !watchdog.keeps_place(is_crammed) && (!is_crammed || watchdog.has_been_tried())
             });
             for route in Vec::from(self.connect_queue.clone()) {
                 self.update(route, |channel, cx| {

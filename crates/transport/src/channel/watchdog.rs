@@ -11,10 +11,9 @@ use super::calm::Explained;
 use super::limits::{
     BULK_BYTES, CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE,
     HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_CHANCE, LAST_RECONNECT_PAUSE, LEAST_CALM, LINK_TIMEOUT,
-    LONGEST_COUNTED_WAIT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_STALL, LONGEST_STANDBY_DELAY,
-    LONGEST_TICK, NODE_CONNECT_LIMIT_TIMEOUT, OWED_ROUND_TRIPS, PROBATION, PROBE_INTERVAL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, STANDBY_DELAY, TICK, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    LONGEST_COUNTED_WAIT, LONGEST_EXCUSE, LONGEST_STALL, LONGEST_STANDBY_DELAY, LONGEST_TICK,
+    NODE_CONNECT_LIMIT_TIMEOUT, OWED_ROUND_TRIPS, PROBATION, PROBE_INTERVAL, REPLACEMENTS_PER_FAILURE,
+    REPORT_INTERVAL, SLOW_ROUND_TRIP, STANDBY_DELAY, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use super::record::is_before;
 use crate::link::{Connect, Receipt};
@@ -39,10 +38,6 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    pub fn new() -> Self {
-        Self::after_handshake(0)
-    }
-
     pub fn is_silent(&self) -> bool {
         !self.silence.is_zero()
     }
@@ -52,8 +47,8 @@ impl Flow {
         self.delivered_bytes.is_some_and(|bytes| bytes >= 2 * BULK_BYTES as u64)
     }
 
-    /// For a connection whose handshake, of `written_bytes`, has just ended. It has yet to show that it carries frames.
-    pub fn after_handshake(written_bytes: u64) -> Self {
+    /// For a stream that is new, or whose handshake has just ended after `written_bytes`. It has yet to show that it carries more.
+    pub fn starting_at(written_bytes: u64) -> Self {
         Self { delivered_bytes: Some(written_bytes), ..Self::default() }
     }
 
@@ -69,18 +64,6 @@ impl Flow {
             self.silence = self.silence.min(age);
         }
         !self.is_silent()
-    }
-
-    /// For a connection that has written only acknowledgements lately: whether it has been unable to deliver them for
-    /// so long that it is of no more use. Its host would go on trying for a quarter of an hour. The peer may still be
-    /// sending on it through a deep queue, so it outlasts a round trip of that.
-    pub fn is_defunct(
-        &mut self,
-        step: Duration,
-        written_bytes: u64,
-        receipt: impl FnOnce() -> Receipt,
-    ) -> bool {
-        self.silence_after(step, written_bytes, receipt) >= LINK_TIMEOUT + LONGEST_ROUND_TRIP
     }
 
     /// Whether some of `written_bytes`, or the handshake's, have yet to be seen delivered.
@@ -215,20 +198,15 @@ impl Watchdog {
         self.explained.take_from(&mut self.stall, step, silence);
     }
 
-    /// The peer's host answers, so the stall begins afresh.
-    pub fn restart(&mut self) {
-        (self.stall, self.held_back, self.explained) = Default::default();
+    /// The peer's host answers, so the stall begins afresh, from at most `rest`.
+    pub fn restart(&mut self, rest: Duration) {
+        self.stall = self.stall.min(rest);
+        (self.held_back, self.explained, self.excused) = Default::default();
     }
 
     /// How long the frames have not moved, whether or not a full link explains that.
     pub fn waited(&self) -> Duration {
         self.stall + self.excused + self.explained.time
-    }
-
-    /// A relay has found the peer's host, and the peer's process is not reading.
-    pub fn note_busy_peer(&mut self) {
-        self.stall = self.stall.min(TICK);
-        (self.excused, self.explained, self.held_back) = Default::default();
     }
 
     /// A relay that reaches the peer's node is full. The channel goes on searching, but its link is not broken.
@@ -268,19 +246,14 @@ impl Watchdog {
         !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT && !self.is_short_of_time()
     }
 
-    /// Whether new connections have not helped, for as long as a turn in the table lasts.
-    pub fn is_stuck(&self) -> bool {
-        self.stall >= EVICTION_TIMEOUT && self.failures > 0
-    }
-
     /// Whether seconds of the channel's stall were spent on its own link, and not in the queue for the table.
     pub fn has_been_tried(&self) -> bool {
         self.stall.saturating_sub(self.shared) >= HURRY_AFTER
     }
 
-    /// Whether the channel is on its way to being reported.
-    pub fn is_suspect(&self) -> bool {
-        self.has_been_tried() && !self.is_broken()
+    /// Whether the channel is on its way to being reported, and needs its place in a table that may be `is_crammed` with such.
+    pub fn keeps_place(&self, is_crammed: bool) -> bool {
+        self.has_been_tried() && !self.is_broken() && (!is_crammed || self.is_short_of_time())
     }
 
     /// Lets a tick's time pass in the queue for the table. By itself that says nothing of the link.
@@ -341,11 +314,12 @@ impl Watchdog {
         self.damages = self.damages.saturating_add(is_damage.into());
     }
 
-    /// A connection is being replaced, and may have done nothing wrong. Were each a failure, the probation would soon be
-    /// longer than any connection lasts on a full link.
-    pub fn note_replacement(&mut self) {
+    /// A connection is being replaced. It may have done nothing wrong, if it `is_blameless` or the stall is excused. Were each such
+    /// a failure, the probation would soon be longer than any connection lasts on a full link.
+    pub fn note_replacement(&mut self, is_blameless: bool) {
         self.replacements = self.replacements.wrapping_add(1);
-        if self.failures == 0 || self.replacements.is_multiple_of(REPLACEMENTS_PER_FAILURE) {
+        let is_forgiven = (is_blameless || self.is_excused()) && self.has_failed();
+        if !is_forgiven || self.replacements.is_multiple_of(REPLACEMENTS_PER_FAILURE) {
             self.note_failure(false);
         }
     }
@@ -470,7 +444,9 @@ impl Watchdog {
         let timeout = match flow {
             Some(flow) if flow.has_zero_window => LONGEST_STANDBY_DELAY,
             Some(_) if is_dear && !is_hurried => DEAR_STANDBY_DELAY,
-            Some(flow) if is_hurried && flow.age == flow.silence => HURRIED_STANDBY_DELAY,
+            Some(flow) if is_hurried && self.has_failed() && flow.age == flow.silence => {
+                HURRIED_STANDBY_DELAY
+            }
             _ => STANDBY_DELAY,
         };
         let gap = if is_hurried { HURRIED_STANDBY_DELAY } else { STANDBY_DELAY };

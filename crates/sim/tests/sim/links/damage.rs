@@ -465,7 +465,7 @@ fn a_moving_transpose_goes_round(weather: Option<Weather>, to: usize) {
     let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        assert!(transpose(&caller, BYTES).await, "no detour in time");
+        assert!(transpose(&caller, BYTES).await, "no detour in time ERR {:?}", caller.now());
         ends.borrow_mut()[caller.me()] = Some(caller.now());
         caller.compute(10 * LATENESS).await;
     });
@@ -625,9 +625,7 @@ fn nor_does_a_short_pause_beside_a_deep_queue() {
     }
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn nor_if_that_queue_overflows() {
     pause_beside_a_queue(
         Hardware::default(),

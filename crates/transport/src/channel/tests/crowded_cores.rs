@@ -201,9 +201,7 @@ fn a_late_acknowledgement_does_not_put_off_the_report_of_such_a_cut() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "late")]
 fn nor_do_waits_for_a_core_amid_a_handshake_whose_round_trips_take_over_a_second() {
     for seed in 0..120 {
         let mut job = Job::new(2, Weather { latency: ms(600), ..Weather::FINE }, seed);

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod batches;
+mod budget;
 mod crowded_cores;
 mod detours;
 mod forwarding;
