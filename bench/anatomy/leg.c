@@ -3,16 +3,14 @@
  * The phases are a quarter of STEPS alone; a leg, which is one transpose with STEPS steps beside it; and a transpose alone.
  * A step is the testbed's: sweeps of a stencil, halos and the allreduce. Every message and result is checked.
  * Each rank adds a line of JSON for each phase to DIR/ranks, and rank 0 writes each step to DIR/steps. table.py reads them. */
-#include "../testbed/programs/halo.h"
+#include "step.h"
 #include <fcntl.h>
 
-enum { SIDE = 160, HALO_WORDS = 512 };
 enum Activity { COMPUTING, HALOS, ALLREDUCE, TRANSPOSE, ACTIVITIES };
 
 /* Seconds that passed, and seconds on a core, in each activity of the present phase. */
 static double passed[ACTIVITIES], on_core[ACTIVITIES], last_passed, last_on_core, began;
-static double level[2][SIDE][SIDE];
-static uint64_t *outgoing, *incoming, step_number;
+static uint64_t *outgoing, *incoming;
 static size_t block;
 static int sweeps, ranks_file, steps_file;
 
@@ -45,19 +43,8 @@ static void record(const char *phase, double ended) {
             on_core[2], on_core[3]);
 }
 
-static void compute(void) {
-    for (int sweep = 0; sweep < sweeps; sweep++) {
-        double (*from)[SIDE] = level[sweep % 2], (*to)[SIDE] = level[1 - sweep % 2];
-        for (int y = 1; y < SIDE - 1; y++)
-            for (int x = 1; x < SIDE - 1; x++)
-                to[y][x] = 0.2 * (from[y - 1][x] + from[y + 1][x] + from[y][x - 1] + from[y][x + 1]) + 1;
-    }
-    wrong += sweeps && !(level[1][SIDE / 2][SIDE / 2] >= 1);
-}
-
 static void agree_on_step(void) {
-    uint64_t draw = mix(1, step_number++);
-    double smallest = 1 + (draw >> 40), mine = smallest + (draw % size == (uint64_t)rank ? 0 : 1 + rank), agreed;
+    double mine, smallest = draw_step(&mine), agreed;
     MPI_Allreduce(&mine, &agreed, 1, MPI_DOUBLE, MPI_MIN, MPI_COMM_WORLD);
     wrong += agreed != smallest;
 }
@@ -71,7 +58,7 @@ static void run_steps(const char *phase, int count, MPI_Request transpose) {
         int rank;
     } *wait = calloc(count, sizeof *wait);
     for (int i = 0; i < count; i++) {
-        compute(), took[i] = book(COMPUTING);
+        compute(sweeps), took[i] = book(COMPUTING);
         exchange_halos(HALO_WORDS), took[i] += book(HALOS);
         agree_on_step(), took[i] += wait[i].seconds = book(ALLREDUCE), wait[i].rank = rank;
         if ((beside[i] = !done)) {
@@ -119,7 +106,7 @@ static int append_to(const char *name) {
 
 int main(int argc, char **argv) {
     int steps = argc > 2 ? atoi(argv[2]) : 400;
-    sweeps = argc > 4 ? atoi(argv[4]) : 6;
+    sweeps = argc > 4 ? atoi(argv[4]) : USUAL_SWEEPS;
     if (argc < 2 || steps < 4 || chdir(argv[1]))
         return fputs("usage: leg DIR [STEPS=400] [MIB_PER_RANK=48] [SWEEPS=6]\n", stderr), 2;
     ranks_file = append_to("ranks"), steps_file = append_to("steps");

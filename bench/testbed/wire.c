@@ -1,7 +1,8 @@
 /* The network between the testbed's hosts: a switch over TAP devices.
  *
- * usage: wire HOSTS DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP CPU...    (one spinning thread per
- * CPU)
+ * usage: wire HOSTS DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP [CPU...]
+ *
+ * It spins on each CPU. With none it sleeps between packets, and shares the hosts' cores as a tunnel does.
  *
  * Every packet is delayed, and each host's incoming link is limited in bits and in packets behind a
  * finite buffer, so incast costs what it does on a real switch. The outgoing limit is the kernel's.
@@ -13,6 +14,7 @@
 #include <linux/if.h>
 #include <linux/if_tun.h>
 #include <linux/virtio_net.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
@@ -144,6 +146,28 @@ static void *forward(void *first) {
     return NULL;
 }
 
+/* Serves all hosts, and sleeps while nothing is due. */
+static void *forward_and_sleep(void *unused) {
+    unsigned char *scratch = malloc(MAX_PACKET);
+    struct pollfd taps[MAX_HOSTS];
+    for (int host = 0; host < hosts; host++)
+        taps[host] = (struct pollfd){.fd = ports[host].tap, .events = POLLIN};
+    for (;;) {
+        uint64_t time = now(), due = time + 999999999;
+        for (Port *port = ports; port < ports + hosts; port++) {
+            due = port->ordinary.next_due < due ? port->ordinary.next_due : due;
+            due = port->express.next_due < due ? port->express.next_due : due;
+        }
+        ppoll(taps, hosts, &(struct timespec){.tv_nsec = due > time ? due - time : 0}, NULL);
+        for (int host = 0; host < hosts; host++) {
+            if (taps[host].revents)
+                collect(host, scratch);
+            deliver(&ports[host]);
+        }
+    }
+    return unused;
+}
+
 static int open_tap(int host) {
     struct ifreq request = {.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR};
     snprintf(request.ifr_name, IFNAMSIZ, "tap%d", host % MAX_HOSTS);
@@ -169,10 +193,10 @@ static void print_stats(void) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 8 || (hosts = atoi(argv[1])) < 1 || hosts > MAX_HOSTS)
+    if (argc < 7 || (hosts = atoi(argv[1])) < 1 || hosts > MAX_HOSTS)
         return fprintf(
                    stderr,
-                   "usage: wire HOSTS(1-%d) DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP CPU...\n",
+                   "usage: wire HOSTS(1-%d) DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP [CPU...]\n",
                    MAX_HOSTS),
                2;
     delay_ns = atof(argv[2]) * 1000;
@@ -187,8 +211,10 @@ int main(int argc, char **argv) {
         ports[host].dice[1] = host;
         ports[host].tap = open_tap(host);
     }
+    pthread_t thread;
+    if (threads == 0)
+        pthread_create(&thread, NULL, forward_and_sleep, NULL);
     for (intptr_t t = 0; t < threads; t++) {
-        pthread_t thread;
         cpu_set_t cpu;
         CPU_ZERO(&cpu);
         CPU_SET(atoi(argv[7 + t]), &cpu);
