@@ -136,8 +136,25 @@ static void reduced_columns(void) {
     CHECK(faults < 6 * pages, "%ld page faults for a matrix of %ld pages", faults, pages);
 }
 
+/* Shared memory for a communicator would show as a page fault for each. */
+static void unused_communicators(void) {
+    enum { ROUNDS = 2000 };
+    struct rusage before, after;
+    for (int round = -ROUNDS; round < ROUNDS; round++) {
+        MPI_Comm part;
+        if (round == 0)
+            getrusage(RUSAGE_THREAD, &before);
+        MPI_Comm_split(WORLD, 0, rank, &part);
+        MPI_Comm_free(&part);
+    }
+    getrusage(RUSAGE_THREAD, &after);
+    long faults = after.ru_minflt - before.ru_minflt;
+    CHECK(faults < ROUNDS / 4, "%ld page faults for %d communicators", faults, ROUNDS);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(many_tags), CASE(growing_tags), CASE(cancelled_tags),
-                          CASE(unexpected_tags), CASE(transposed_columns), CASE(reduced_columns)};
+                          CASE(unexpected_tags), CASE(transposed_columns), CASE(reduced_columns),
+                          CASE(unused_communicators)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

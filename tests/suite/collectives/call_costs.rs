@@ -34,3 +34,8 @@ fn a_column_type_in_a_node_costs_about_what_packing_first_does() {
 fn a_users_operation_on_columns_takes_no_fresh_pages_for_each_piece() {
     passes_uncompressed_on("2,1", "cyclic", "costs", "reduced_columns");
 }
+
+#[test]
+fn making_and_freeing_a_communicator_takes_no_shared_page() {
+    passes_on("1x2", "block", "costs", "unused_communicators");
+}

@@ -71,6 +71,9 @@ pub const LOCK_TRIES: usize = 64;
 /// How long it then sleeps at most before it looks again.
 pub const LOCKED_OUT_SLEEP: Duration = Duration::from_millis(1);
 
+/// How many segments of a node can have their [roll](super::roll) in its table. A key has room for fewer than [`PAGE_BYTES`].
+pub const TABLED_ROLLS: usize = 2048;
+
 /// The [staging memory](super::staging) that a node keeps for all its communicators.
 pub const STAGING_BYTES: usize = 128 << 20;
 

@@ -13,6 +13,7 @@ mod poll_group;
 mod pool;
 mod ring;
 mod ring_poller;
+mod roll;
 mod shared_ring;
 mod single_copy;
 mod staging;

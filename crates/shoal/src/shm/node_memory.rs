@@ -23,9 +23,10 @@ use super::limits::{
     PAGE_BYTES, POOL_BYTES_A_PROCESS, RING_SLACK_BYTES, RINGS_AND_POOL_BYTES, SHARED_RINGS,
     SMALLEST_RING_BYTES,
 };
+use super::roll::Lives;
 use super::shared_ring::{PREAMBLE_BYTES, Preamble};
 use super::staging::StagingPool;
-use super::store::{Lives, Store};
+use super::store::Store;
 use super::{LANES, bitmap, pool, ring};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::Slot;

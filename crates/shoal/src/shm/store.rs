@@ -22,6 +22,7 @@ use shoal_program::offspring::Offspring;
 use shoal_program::quarantine;
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
+use super::roll::{Ending, Lives, Roll, RollTable};
 use super::staging::Chunks;
 
 // The words of the allocator's state, which ends the head.
@@ -37,22 +38,8 @@ const ALLOCATIONS_BYTES: usize = (VACANCIES + usize::BITS as usize) * size_of::<
 
 const IN_FILE: u64 = u64::MAX;
 
-// The words of the page that precedes a segment.
-
-/// How many sharers have detached, and above those how many of them had ended.
-const LEAVERS: usize = 0;
+/// The word of a vacant segment's first page that links it to the next. A [`Roll`] in that page has no use for it.
 const NEXT_VACANCY: usize = size_of::<u64>();
-/// The rest of the page has a bit for each process of the node that is attached.
-const ATTACHED: usize = 2 * size_of::<u64>();
-
-/// What a sharer that has ended adds to [`LEAVERS`].
-const DEAD_LEAVER: u64 = 1 << 32 | 1;
-
-/// This process's number on its node, and which of the others have ended.
-pub struct Lives {
-    pub me: usize,
-    pub has_ended: Box<dyn Fn(usize) -> bool + Send + Sync>,
-}
 
 pub struct Store {
     pub head: Region,
@@ -62,6 +49,9 @@ pub struct Store {
     /// The tenants whose chunks are kept only because a process that has ended may still have a thread.
     orphans: Mutex<Vec<Range<u64>>>,
     allocations: Region,
+    rolls: RollTable,
+    /// Where the staging memory lies. The segments follow it.
+    staging_start: u64,
     guest_books: Region,
     backing: Backing,
     file: Checked,
@@ -87,12 +77,15 @@ impl Store {
         let allocations = head.slice(head_bytes - ALLOCATIONS_BYTES, ALLOCATIONS_BYTES);
         let backing = Backing::choose(entry(&allocations, CHOICE), file_bytes)?;
         let file = Checked::seldom_used(file);
-        let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
+        let rolls_bytes = RollTable::bytes(locals);
+        let body_and_rolls = backing.map(&file, head_bytes as u64, body_bytes + rolls_bytes)?.leak();
         let chunks = Chunks(head.slice(head_bytes - ALLOCATIONS_BYTES - Chunks::BYTES, Chunks::BYTES));
         Ok(Self {
             guest_books: head.slice(books.start, books.len()),
             head,
-            body,
+            body: body_and_rolls.slice(0, body_bytes),
+            rolls: RollTable::new(body_and_rolls.slice(body_bytes, rolls_bytes), locals),
+            staging_start: (head_bytes + body_and_rolls.len()) as u64,
             lives: OnceLock::new(),
             chunks,
             orphans: Mutex::default(),
@@ -102,33 +95,48 @@ impl Store {
         })
     }
 
-    /// Sets a segment aside. Its key is its offset.
+    /// Sets a segment aside. Its key is its offset, plus one more than the place of its roll if that is in the table.
     pub fn reserve_segment(&self, bytes: usize) -> u64 {
         let bytes = self.footprint_bytes(bytes);
         let fresh = || entry(&self.allocations, RESERVED).fetch_add(bytes as u64, Relaxed);
-        self.take_vacancy(bytes)
-            .unwrap_or_else(|| (self.head.len() + self.body.len() + STAGING_BYTES) as u64 + fresh())
+        let start =
+            self.take_vacancy(bytes).unwrap_or_else(|| self.staging_start + STAGING_BYTES as u64 + fresh());
+        start + self.rolls.take().map_or(0, |place| place as u64 + 1)
+    }
+
+    fn roll(&self, key: u64) -> io::Result<Roll> {
+        match place_of(key) {
+            Some(place) => Ok(self.rolls.roll(place)),
+            None => self.backing.map(&self.file, key, PAGE_BYTES).map(Roll),
+        }
     }
 
     /// Attaches this process to a segment. Returns an empty region, whose last handle detaches it. It takes
     /// no address space.
     pub fn attach_segment(self: &Arc<Self>, key: u64, bytes: usize, sharers: usize) -> Region {
         let footprint_bytes = self.footprint_bytes(bytes);
-        if let (Some(lives), Ok(page)) = (self.lives.get(), self.backing.map(&self.file, key, PAGE_BYTES)) {
-            page.word(ATTACHED + lives.me / 64 * size_of::<u64>()).fetch_or(1 << (lives.me % 64), Relaxed);
+        if let (Some(lives), Ok(roll)) = (self.lives.get(), self.roll(key)) {
+            roll.attach(lives.me);
         }
         Region::default().guarded(Attachment { store: self.clone(), key, footprint_bytes, sharers })
     }
 
     /// Whole pages of a segment that is attached. `offset` is a multiple of [`PAGE_BYTES`].
     pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
-        self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
+        if let Some(place) = place_of(key) {
+            self.rolls.roll(place).note_use();
+        }
+        self.backing.map(
+            &self.file,
+            start_of(key) + (PAGE_BYTES + offset) as u64,
+            bytes.next_multiple_of(PAGE_BYTES),
+        )
     }
 
     /// A segment that the program stores in. The others stop seeing those stores once they have left this process out.
     pub fn map_for_program(&self, key: u64, bytes: usize) -> io::Result<Region> {
         let is_in_file = matches!(self.backing, Backing::File { .. });
-        let file = is_in_file.then(|| (self.file.unchecked(), key + PAGE_BYTES as u64));
+        let file = is_in_file.then(|| (self.file.unchecked(), start_of(key) + PAGE_BYTES as u64));
         let me = self.lives.get().expect("the process has joined its node").me;
         Ok(quarantine::cover(self.map_segment(key, 0, bytes)?, file, self.offspring(me)?))
     }
@@ -141,7 +149,7 @@ impl Store {
 
     /// The start of the node's staging memory, which lies between the body and the segments.
     pub fn map_staging(&self, bytes: usize) -> io::Result<Region> {
-        self.backing.map(&self.file, (self.head.len() + self.body.len()) as u64, bytes)
+        self.backing.map(&self.file, self.staging_start, bytes)
     }
 
     /// Frees the staging of the calls in which a process has ended, provided that all such processes `are_gone`.
@@ -178,7 +186,15 @@ impl Store {
     /// Nobody has the segment any more, or ever will, so no stale write can reach its next users. But a process that has
     /// ended may have a thread that still runs, so a segment that it shared is not used again, and the staging of
     /// a call that it was in is [freed later](Self::free_orphans).
-    fn vacate(&self, key: u64, footprint_bytes: usize, is_reusable: bool) -> io::Result<()> {
+    fn vacate(&self, key: u64, footprint_bytes: usize, ending: Ending) -> io::Result<()> {
+        let is_reusable = !ending.has_dead;
+        if let Some(place) = place_of(key).filter(|_| is_reusable) {
+            self.rolls.give_back(place);
+            if !ending.was_used && matches!(self.backing, Backing::File { .. }) {
+                return Ok(());
+            }
+        }
+        let key = start_of(key);
         let tenants = key..key + footprint_bytes as u64;
         if is_reusable {
             self.chunks.free(tenants);
@@ -204,6 +220,15 @@ impl Store {
         let _ = self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, push);
         Ok(())
     }
+}
+
+fn start_of(key: u64) -> u64 {
+    key - key % PAGE_BYTES as u64
+}
+
+/// Where in the table a segment has its roll, if it has.
+fn place_of(key: u64) -> Option<usize> {
+    (key as usize % PAGE_BYTES).checked_sub(1)
 }
 
 fn entry(allocations: &Region, index: usize) -> &AtomicU64 {
@@ -281,31 +306,9 @@ struct Attachment {
 impl Drop for Attachment {
     fn drop(&mut self) {
         // If either step fails, the pages go when the job ends.
-        let Ok(page) = self.store.backing.map(&self.store.file, self.key, PAGE_BYTES) else { return };
-        let leaving = self.store.lives.get().map_or(1, |lives| lives.detach(&page));
-        // Each sharer releases its accesses, and the last acquires them all.
-        let leavers = page.word(LEAVERS).fetch_add(leaving, AcqRel) + leaving;
-        if leaving > 0 && leavers as u32 as usize == self.sharers {
-            let _ = self.store.vacate(self.key, self.footprint_bytes, leavers < DEAD_LEAVER);
+        let Ok(roll) = self.store.roll(self.key) else { return };
+        if let Some(ending) = roll.leave(self.store.lives.get(), self.sharers) {
+            let _ = self.store.vacate(self.key, self.footprint_bytes, ending);
         }
-    }
-}
-
-impl Lives {
-    /// Clears the bits of this process and of those that have ended. Returns what that adds to [`LEAVERS`].
-    fn detach(&self, page: &Region) -> u64 {
-        let mut leaving = 0;
-        for (index, offset) in (ATTACHED..PAGE_BYTES).step_by(size_of::<u64>()).enumerate() {
-            let (word, attached) = (page.word(offset), page.word(offset).load(Relaxed));
-            for bit in (0..64).take_while(|bit| attached >> bit != 0).filter(|bit| attached >> bit & 1 == 1) {
-                let local = 64 * index + bit;
-                if (local == self.me || (self.has_ended)(local))
-                    && word.fetch_and(!(1 << bit), Relaxed) >> bit & 1 == 1
-                {
-                    leaving += if local == self.me { 1 } else { DEAD_LEAVER };
-                }
-            }
-        }
-        leaving
     }
 }

@@ -333,11 +333,41 @@ fn the_last_living_sharer_gives_a_segment_back() {
         nodes[me].node_memory().detach_for_the_dead(me, |local| local == 1);
         nodes[me].node_memory().attach_segment(key, SEGMENT_BYTES, 3)
     });
+    nodes[1].node_memory().map_segment(key, 0, 4).unwrap().write(0, b"tide");
     std::mem::forget(dead);
     drop(first);
     assert!(resident_bytes(&file) > before);
     drop(last);
     assert_eq!(resident_bytes(&file), before);
+}
+
+#[test]
+fn a_segment_that_is_not_used_takes_no_page_unless_the_table_of_rolls_is_full() {
+    let ([node], file) = node(1);
+    let memory = node.node_memory();
+    let attach = || {
+        let key = memory.reserve_segment(SEGMENT_BYTES);
+        (key, memory.attach_segment(key, SEGMENT_BYTES, 1))
+    };
+    memory.detach_for_the_dead(0, |_| false);
+    let mut tabled: Vec<_> = (0..limits::TABLED_ROLLS).map(|_| attach()).collect();
+    let before = resident_bytes(&file);
+
+    let (key, extra) = attach();
+    assert!(resident_bytes(&file) > before);
+    memory.map_segment(key, 0, 4).unwrap().write(0, b"tide");
+    drop(extra);
+    assert_eq!(resident_bytes(&file), before);
+
+    // A place that is given back serves again and again, and no segment has what the last one wrote.
+    tabled.swap_remove(100);
+    for _ in 0..3 {
+        let (key, _attached) = attach();
+        assert_eq!(resident_bytes(&file), before);
+        let segment = memory.map_segment(key, 0, 4).unwrap();
+        assert_eq!(segment.to_vec(0, 4), [0; 4]);
+        segment.write(0, b"tide");
+    }
 }
 
 #[test]
