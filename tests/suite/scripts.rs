@@ -123,6 +123,11 @@ fn full_queues_are_no_fault() {
 }
 
 #[test]
+fn start_up_measures_a_hosts_port() {
+    passes(16, "python3 tests/network/test_start_up.py");
+}
+
+#[test]
 fn transposes_and_halos_fail_within_ten_seconds() {
     let trials = "transpose-cut transpose-pause halo-kill halo-cut";
     passes(4, &format!("python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 4 --jobs 4 {trials}"));

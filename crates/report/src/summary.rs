@@ -62,6 +62,8 @@ pub struct Occasion {
     pub nodes: Vec<String>,
     /// What carried data between them, and why.
     pub transport: String,
+    /// What an empty message takes between nodes, by the cost model.
+    pub hop_ns: usize,
     /// What a node's link carries each way, by the cost model.
     pub link_bytes_per_ms: usize,
     /// How many ranks share a core.

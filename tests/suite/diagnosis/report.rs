@@ -66,6 +66,16 @@ fn milliseconds(text: &str, label: &str) -> f64 {
 }
 
 #[test]
+fn the_page_shows_the_hop_to_the_farthest_node_and_not_to_the_next() {
+    // Timing the rate over so long a hop would take seconds.
+    let job = late("one_stall 4").layout("5x1").env("SHOAL_MACHINE", "link=1gbit");
+    let options = |path: &str| format!("--fault slow:node=3:latency=40ms@launch+0s --report {path}");
+    let (_, page) = written(|path| job.options(&options(path)).run());
+    assert!(milliseconds(&text(&page), "Planned at start-up for ") >= 30.0, "{}", text(&page));
+    assert!(text(&page).contains("a hop, 1 Gbit/s a node"), "{}", text(&page));
+}
+
+#[test]
 fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
     let job = late("timed_late_rank 4").layout("2x3").env("SHOAL_ALGORITHM", "tree");
     let (run, page, timings) = profiled(job);

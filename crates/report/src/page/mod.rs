@@ -9,7 +9,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use self::charts::{Column, bar, columns, distributions};
 use self::figures::{Figures, Node};
 use crate::limits::{COLUMNS, ROWS, WORST_ROWS};
-use crate::units::{count, counted, percent, size, time};
+use crate::units::{count, counted, percent, rate, size, time};
 use crate::{Occasion, RankTotals, Summary};
 
 /// The page for a summary that has been [closed](Summary::close).
@@ -52,6 +52,7 @@ fn opening(figures: &Figures) -> Markup {
             }
             code { (figures.occasion.program) }
             p.note { "Transport: " (figures.occasion.transport) "." }
+            @if figures.nodes.len() > 1 { (network(figures.occasion)) }
         }
         ul.findings { @for finding in findings::findings(figures) { li { (finding) } } }
         div.whole { (bar(&parts.map(|(class, time_ns, _)| (class, time_ns)), figures.total_ns())) }
@@ -63,6 +64,16 @@ fn opening(figures: &Figures) -> Markup {
                     small { (time(figures.per_rank(time_ns))) " a rank" }
                 }
             }
+        }
+    }
+}
+
+/// What start-up measured, or was told.
+fn network(occasion: &Occasion) -> Markup {
+    html! {
+        p.note #network {
+            "Planned at start-up for " (time(occasion.hop_ns as f64)) " a hop, "
+            (rate(1e3 * occasion.link_bytes_per_ms as f64)) " a node, and " (counted(occasion.crowding as f64, "rank")) " a core."
         }
     }
 }

@@ -129,6 +129,7 @@ fn occasion(engine: &RealEngine, summary: &Summary, transport: &str) -> Occasion
         program: words.join(" "),
         nodes: job.node_names.to_vec(),
         transport: transport.into(),
+        hop_ns: job.machine.hop_ns,
         link_bytes_per_ms: job.machine.link_bytes_per_ms,
         crowding: job.machine.crowding,
         missing: Some(missing).filter(|ranks| !ranks.is_empty()),

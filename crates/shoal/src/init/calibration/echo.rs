@@ -88,16 +88,14 @@ impl<'a> Echo<'a> {
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
     }
 
-    /// The time until all of `peers` have answered an empty message.
-    pub fn round_ns(&self, peers: &[Process]) -> Result<usize, Failure> {
+    /// Calls all of `peers` at once with an empty message. Returns the time by which each, and all before it, had answered.
+    pub fn round_ns(&self, peers: &[Process]) -> Result<Vec<usize>, Failure> {
         let start = Instant::now();
         for &peer in peers {
             self.towards(peer).send(CALL, 0)?;
         }
-        for &peer in peers {
-            self.towards(peer).receive()?;
-        }
-        Ok(nanoseconds(start.elapsed()))
+        let answer_ns = |&peer| self.towards(peer).receive().map(|_| nanoseconds(start.elapsed()));
+        peers.iter().map(answer_ns).collect()
     }
 
     /// The time that one more empty message keeps its sender. The first of a train is left out: it may have to wake

@@ -14,8 +14,8 @@ pub const SETTLING_SAMPLES: usize = 8;
 /// The messages that are sent back to back to time one of them. More would be likelier to meet a stall.
 pub const TRAIN_MESSAGES: usize = 4;
 
-/// The nodes in a round that shows what each peer adds to it.
-pub const ROUND_PEERS: usize = 7;
+/// The hosts among which the farthest is sought. A round to them all also shows what each peer adds to it.
+pub const SURVEYED_HOSTS: usize = 7;
 
 /// A job of so few nodes times no such round. One round to all was as quick as two on 20 real machines.
 pub const FEW_NODES: usize = 20;

@@ -1,12 +1,13 @@
 //! Measuring the [`Machine`] at start-up, and agreeing on it.
 //!
-//! Process 0 times messages to *echoes*: one on its own node, one on each of the next few, and as many more pairs
-//! between its node and the next as it takes to fill the link. Everybody else sleeps in
+//! Process 0 times messages to *echoes*. One is on its own node, and a few are on other [hosts], spread over the job. The
+//! farthest of those gives the hop, and with as many more pairs as it takes, the rate of a host's port. Everybody else sleeps in
 //! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
 //! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
 
 mod echo;
 mod given;
+mod hosts;
 mod limits;
 mod stack;
 mod timing;
@@ -22,14 +23,18 @@ use self::echo::Echo;
 pub use self::given::Given;
 use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
 pub(crate) use self::given::{decode, encode};
+use self::hosts::Hosts;
 use self::limits::{
     BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FEW_NODES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN,
-    LOAD_ROUND_TRIPS, LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, ROUND_PEERS, SLOWEST_SIGNAL_NS,
+    LOAD_ROUND_TRIPS, LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS,
     USUAL_COPY_BYTES_PER_MS, USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
 use self::stack::Stack;
-use self::timing::{best, confirmed, least, nanoseconds, preferred, settled, slope, typical, unless_unusual};
-use crate::directory::Directory;
+use self::timing::{
+    best, confirmed, first_of_the_slowest, least, nanoseconds, preferred, settled, slope, typical,
+    unless_unusual,
+};
+use crate::directory::{Directory, Node};
 use crate::init::settings::Settings;
 use crate::progress::Runtime;
 use crate::{Failure, init};
@@ -50,54 +55,67 @@ pub(crate) enum CalibrationError {
 }
 
 /// The processes that help process 0 to measure.
-#[derive(Default)]
 struct Echoes {
-    /// The echoes on process 0's own node, on the next, and on the one after.
+    hosts: Hosts,
+    /// The echo on process 0's own node.
     near: Option<Process>,
-    far: Option<Process>,
-    farther: Option<Process>,
-    /// The peers of a round, each on another node. None if the nodes are few, or if ranks wait for cores and not for messages.
-    round: Vec<Process>,
-    /// More senders on its node, each with a receiver on the next. No more than there are cores for.
-    pairs: Vec<(Process, Process)>,
+    /// Those that can load the port of its host, itself first. No more than there are cores for.
+    senders: Vec<Process>,
+    /// As many on each surveyed host. The first of each answers the survey, and dismisses the rest.
+    receivers: Vec<Vec<Process>>,
+    /// Whether to time a round. Not if the nodes are few, or if ranks wait for cores and not for messages.
+    times_round: bool,
     /// How many interfaces a node has. The first so many of its processes each use another.
     rails: usize,
 }
 
 impl Echoes {
     fn new(directory: &Directory, crowding: usize) -> Self {
-        // valgrind takes a flattened `Option` of this iterator for a branch on unset bytes.
-        let nodes = directory.nodes().len();
-        let residents =
-            |node: usize| directory.residents(node.min(nodes - 1)).take_while(move |_| node < nodes);
-        let cores = (residents(0).count() / crowding).max(directory.rails());
-        // The directory also has the places of nodes that may join later.
-        let has_many_nodes = residents(FEW_NODES).next().is_some();
-        let round_peers = if has_many_nodes && crowding == 1 { ROUND_PEERS } else { 0 };
+        let (nodes, rails) = (directory.founders(), directory.rails());
+        let hosts = Hosts::new(nodes.iter().map(Node::ip));
+        let cores =
+            hosts.first().iter().map(|&node| directory.residents(node).len()).sum::<usize>() / crowding;
+        let loaders = |host: &[usize]| {
+            let processes = host.iter().flat_map(|&node| directory.residents(node));
+            Vec::from_iter(processes.take(cores.max(rails).min(LOADING_PAIRS)))
+        };
+        let receivers: Vec<_> = hosts.surveyed().map(loaders).collect();
         Self {
-            round: (1..=round_peers).filter_map(|node| residents(node).next()).collect(),
-            near: residents(0).nth(1),
-            far: residents(1).next(),
-            farther: residents(2).next(),
-            pairs: residents(0).zip(residents(1)).take(cores.min(LOADING_PAIRS)).skip(1).collect(),
-            rails: directory.rails(),
+            near: directory.residents(0).nth(1),
+            senders: if receivers.is_empty() { vec![0] } else { loaders(hosts.first()) },
+            times_round: nodes.len() > FEW_NODES && crowding == 1 && receivers.len() > 1,
+            receivers,
+            hosts,
+            rails,
         }
+    }
+
+    /// One on each surveyed host.
+    fn scouts(&self) -> Vec<Process> {
+        self.receivers.iter().map(|host| host[0]).collect()
     }
 
     /// What follows a failure. These are the job's first messages, so a wrong network is likelier than a fault.
     fn advice(&self, directory: &Directory) -> String {
-        if self.far.is_none() {
+        if self.receivers.is_empty() {
             return String::new();
         }
         let describe = |process| init::address::describe(&directory.nodes()[directory.node_of(process)]);
-        let nodes: Vec<_> = [Some(0), self.far, self.farther].into_iter().flatten().map(describe).collect();
+        let nodes: Vec<_> = [0].into_iter().chain(self.scouts()).map(describe).collect();
         format!("; if {} cannot reach each other, set SHOAL_ADDRESS to another network", nodes.join(" and "))
     }
 
-    fn all(&self) -> BTreeSet<Process> {
-        let paired = self.pairs.iter().flat_map(|&(from, to)| [from, to]);
-        let singles = [self.near, self.far, self.farther].into_iter().flatten();
-        singles.chain(paired).chain(self.round.iter().copied()).collect()
+    fn includes(&self, process: Process) -> bool {
+        self.near.iter().chain(&self.senders).chain(self.receivers.iter().flatten()).any(|&it| it == process)
+    }
+
+    /// Those to whom `process` passes the news that the measuring is over. So process 0 needs few connections.
+    fn dismissed_by(&self, process: Process) -> BTreeSet<Process> {
+        if process == 0 {
+            return self.near.iter().chain(&self.senders[1..]).copied().chain(self.scouts()).collect();
+        }
+        let own_host = self.receivers.iter().filter(|host| host[0] == process);
+        own_host.flat_map(|host| &host[1..]).copied().collect()
     }
 }
 
@@ -113,25 +131,20 @@ pub(crate) fn calibrate(
     // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the modex
     // found.
     let known = crate::link::welcome().and_then(|welcome| decode(&welcome.site.machine));
-    let echoes = if known.is_some() { Echoes::default() } else { Echoes::new(directory, crowding) };
-    if echoes.far.is_some() {
+    let (me, echoes) = (launcher.rank(), Echoes::new(directory, crowding));
+    if known.is_none() && !echoes.receivers.is_empty() {
         // Processes that are still starting would disturb the measurement.
         launcher.fence()?;
     }
     let start = Instant::now();
-    let with_advice = |failure| CalibrationError::Link(failure, echoes.advice(directory));
-    if launcher.rank() == 0 {
-        let machine = match known {
-            Some(machine) => given.over(machine),
-            None => measure(runtime, &echoes, given).map_err(with_advice)?,
-        };
-        for process in echoes.all() {
-            Echo::dismiss(runtime, process).map_err(with_advice)?;
-        }
+    let machine = match known {
+        Some(machine) => (me == 0).then(|| given.over(machine)),
+        None => take_part(runtime, &echoes, me, given)
+            .map_err(|failure| CalibrationError::Link(failure, echoes.advice(directory)))?,
+    };
+    if let Some(machine) = machine {
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
         init::Ticket::issue(launcher, settings, given::encode(machine))?;
-    } else if echoes.all().contains(&launcher.rank()) {
-        echo::serve(runtime).map_err(with_advice)?;
     }
     init::check_udp(runtime, directory, launcher.rank(), settings, start)?;
     let is_first_of_node =
@@ -160,21 +173,38 @@ pub(crate) fn adopt(
     Ok(())
 }
 
+/// Does what `me` has to for the measuring. Only process 0 learns the result.
+fn take_part(
+    runtime: &Runtime,
+    echoes: &Echoes,
+    me: Process,
+    given: Given,
+) -> Result<Option<Machine>, Failure> {
+    let machine = (me == 0).then(|| measure(runtime, echoes, given)).transpose()?;
+    if me != 0 && echoes.includes(me) {
+        echo::serve(runtime)?;
+    }
+    for process in echoes.dismissed_by(me) {
+        Echo::dismiss(runtime, process)?;
+    }
+    Ok(machine)
+}
+
 /// Fills in what is not yet `known`. What the layout has no use for keeps its default.
 fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machine, Failure> {
-    let Echoes { near, far, farther, .. } = *echoes;
-    if let Some(near) = near {
+    if let Some(near) = echoes.near {
         let echo = Echo::new(runtime, near);
         fill(&mut known[Signal], || Ok(unless_unusual(USUAL_SIGNAL_NS, signal_ns(&echo)?)))?;
         fill(&mut known[Copy], || Ok(unless_unusual(USUAL_COPY_BYTES_PER_MS, copy_bytes_per_ms(&echo)?)))?;
         fill(&mut known[Fetch], || Ok(unless_unusual(USUAL_FETCH_BYTES_PER_MS, fetch_bytes_per_ms(&echo)?)))?;
     }
-    if let Some(far) = far {
-        let echo = Echo::new(runtime, far);
-        // The first message has to open the connection.
-        echo.trip(0)?;
+    let scouts = echoes.scouts();
+    if let Some(&first) = scouts.first() {
+        let far = farthest(&Echo::new(runtime, first), &scouts)?;
+        let echo = Echo::new(runtime, scouts[far]);
         let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
-        let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
+        let port = known[Link].map_or_else(|| port_bytes_per_ms(&echo, echoes, far, hop_ns), Ok)?;
+        let link = fill(&mut known[Link], || Ok(echoes.hosts.share_of(port)))?;
         // Receiving is taken to cost what sending does, but a hop includes both.
         let message_ns = hop_ns.min(2 * least(|| echo.marginal_sending_ns())?);
         let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()));
@@ -186,12 +216,11 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
             let sending_ns = |bytes| least(|| Ok(echo.trip(bytes)?.sending_ns));
             Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns(EAGER_BYTES)?, sending_ns(0)?)))
         })?;
-        if !echoes.round.is_empty() && Machine::software_hop_ns(hop_ns) > 0 {
-            fill(&mut known[Tunnel], || tunnel_ns(&echo, &echoes.round))?;
+        if echoes.times_round && Machine::software_hop_ns(hop_ns) > 0 {
+            fill(&mut known[Tunnel], || tunnel_ns(&echo, &scouts))?;
         }
-        if let Some(farther) = farther {
-            let other = Echo::new(runtime, farther);
-            known[Burst] = Some(known[Burst].map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
+        if let (None, Some(&other)) = (known[Burst], scouts.iter().find(|&&other| other != scouts[far])) {
+            known[Burst] = Some(echoes.hosts.share_of(burst_bytes(&echo, &echo.towards(other), port)?));
         }
     }
     Ok(known.over(Machine::default()))
@@ -211,26 +240,39 @@ fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
     Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
 }
 
+/// The index of the peer whose answer a round waits for. All are timed at once, since trips in turn would add up.
+fn farthest(echo: &Echo, peers: &[Process]) -> Result<usize, Failure> {
+    // The first round has to open the connections.
+    let mut quickest_ns = echo.round_ns(peers)?;
+    if peers.len() > 1 {
+        settled(|| {
+            let round_ns = echo.round_ns(peers)?;
+            for (quickest_ns, &time_ns) in quickest_ns.iter_mut().zip(&round_ns) {
+                *quickest_ns = time_ns.min(*quickest_ns);
+            }
+            Ok(round_ns[peers.len() - 1])
+        })?;
+    }
+    Ok(first_of_the_slowest(&quickest_ns))
+}
+
 /// What each further peer adds to a round trip to the farthest. The sender's own clock shows none of it, since a tunnel
 /// works in another process.
 fn tunnel_ns(echo: &Echo, peers: &[Process]) -> Result<usize, Failure> {
-    // The first round has to open the connections.
-    echo.round_ns(peers)?;
-    let mut farthest_ns = 0;
-    for &peer in peers {
-        farthest_ns = farthest_ns.max(best(|| echo.round_ns(&[peer]))?);
-    }
-    Ok(typical(|| echo.round_ns(peers))?.saturating_sub(farthest_ns) / (peers.len() - 1))
+    let farthest_ns = best(|| Ok(echo.trip(0)?.round_ns))?;
+    let others = peers.len() - 1;
+    Ok(typical(|| Ok(echo.round_ns(peers)?[others]))?.saturating_sub(farthest_ns) / others)
 }
 
 /// One connection fills neither a link that is faster than a core, nor a node's second interface. There, several pairs
 /// of processes then send at once.
-fn link_bytes_per_ms(echo: &Echo, echoes: &Echoes, hop_ns: usize) -> Result<usize, Failure> {
+fn port_bytes_per_ms(echo: &Echo, echoes: &Echoes, host: usize, hop_ns: usize) -> Result<usize, Failure> {
     let (bytes, long_ns) = load(echo, hop_ns)?;
     // The slope cancels whatever each message pays or gains once: its round trips, and the burst that a shaper lets through.
     let alone = slope(bytes - bytes / 4, long_ns, confirmed(|| Ok(echo.trip(bytes / 4)?.round_ns))?);
     let wanted = if bytes == LONGEST_LOAD_BYTES { LOADING_PAIRS } else { echoes.rails };
-    let others = &echoes.pairs[..echoes.pairs.len().min(wanted - 1)];
+    let pairs = echoes.senders.iter().copied().zip(echoes.receivers[host].iter().copied());
+    let others = &Vec::from_iter(pairs.take(wanted).skip(1));
     if others.is_empty() {
         return Ok(alone);
     }
@@ -258,8 +300,8 @@ fn load(echo: &Echo, hop_ns: usize) -> Result<(usize, usize), Failure> {
 }
 
 /// Whether a message can leave for one node without waiting for an equal one to another. Only a shaper allows that.
-fn burst_bytes(echo: &Echo, other: &Echo, link_bytes_per_ms: usize) -> Result<usize, Failure> {
-    let link_ns = BURST_LOAD_BYTES * 1_000_000 / link_bytes_per_ms;
+fn burst_bytes(echo: &Echo, other: &Echo, port_bytes_per_ms: usize) -> Result<usize, Failure> {
+    let link_ns = BURST_LOAD_BYTES * 1_000_000 / port_bytes_per_ms.max(1);
     let alone_ns = best(|| Ok(echo.trip(BURST_LOAD_BYTES)?.round_ns))?;
     let behind_ns = best(|| {
         other.trip(0)?;
