@@ -354,6 +354,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A lost rank's helper failed a Slurm job that had recovered](lost_ranks_helper_fails_a_recovered_slurm_job.md)
 - [A machine that was not upgraded was called absent](machine-of-another-build-was-called-absent.md)
 - [A machine that paused in start-up held the others for minutes](machine-paused-in-start-up.md)
+- [Making a communicator took twenty times as long as elsewhere](making_a_communicator_is_twenty_times_slower.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](many-agreements.md)
 - [With `mpi_f08`, a right sum of an allocatable `real(16)` ended the job](matched_sum_of_allocatable_quads_is_refused.md)
 - [Two living ranks could not exchange messages after a collective had failed for a pause](messages-after-a-pause.md)
@@ -655,6 +656,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A survivor read on in its standard input](standard_input_is_not_parked_by_a_recovery.md)
 - [With libfabric, `MPI_Init` could free the environment under another thread](start-up-frees-the-environment.md)
 - [Rank 0 kept buffers from measuring the links](start-up-keeps-its-buffers.md)
+- [Start-up measured only the nodes next to rank 0](start_up_measures_only_the_nearest_nodes.md)
 - [`MPI_Init` crashed a thread that had 32 KiB of stack](start-up-overflows-a-small-stack.md)
 - [A job that shares its core with others can be starved](starved-transposes.md)
 - [A profiler in a static library did not see Fortran's calls](static-profiler-misses-fortran-calls.md)

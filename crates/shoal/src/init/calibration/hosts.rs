@@ -69,7 +69,7 @@ mod tests {
         assert_eq!(surveyed(&hosts(3, 8)), [8, 16]);
         assert_eq!(surveyed(&hosts(2, 8)), [8]);
         assert_eq!(surveyed(&hosts(1, 4)), [1, 2, 3]);
-        assert_eq!(surveyed(&hosts(1, 1)), []);
+        assert!(surveyed(&hosts(1, 1)).is_empty());
     }
 
     #[test]
