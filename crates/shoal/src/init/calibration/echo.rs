@@ -88,14 +88,20 @@ impl<'a> Echo<'a> {
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
     }
 
-    /// Calls all of `peers` at once with an empty message. Returns the time by which each, and all before it, had answered.
+    /// Calls all of `peers` at once with an empty message. Returns the time at which each one's answer was in.
     pub fn round_ns(&self, peers: &[Process]) -> Result<Vec<usize>, Failure> {
-        let start = Instant::now();
+        let (start, mut answers_ns) = (Instant::now(), vec![0; peers.len()]);
         for &peer in peers {
             self.towards(peer).send(CALL, 0)?;
         }
-        let answer_ns = |&peer| self.towards(peer).receive().map(|_| nanoseconds(start.elapsed()));
-        peers.iter().map(answer_ns).collect()
+        for _ in peers {
+            if let Outcome::Received(answer) = self.receive_from(None)?
+                && let Some(index) = peers.iter().position(|&peer| peer == answer.source)
+            {
+                answers_ns[index] = nanoseconds(start.elapsed());
+            }
+        }
+        Ok(answers_ns)
     }
 
     /// The time that one more empty message keeps its sender. The first of a train is left out: it may have to wake

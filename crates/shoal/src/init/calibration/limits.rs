@@ -14,7 +14,7 @@ pub const SETTLING_SAMPLES: usize = 8;
 /// The messages that are sent back to back to time one of them. More would be likelier to meet a stall.
 pub const TRAIN_MESSAGES: usize = 4;
 
-/// The hosts among which the farthest is sought. A round to them all also shows what each peer adds to it.
+/// The hosts among which the nearest and the farthest are sought. A round to them all also shows what each peer adds to it.
 pub const SURVEYED_HOSTS: usize = 7;
 
 /// A job of so few nodes times no such round. One round to all was as quick as two on 20 real machines.
@@ -22,6 +22,9 @@ pub const FEW_NODES: usize = 20;
 
 /// A series takes no further sample once its samples would have taken this long, had none of them been stalled.
 pub const SERIES_TIME: Duration = Duration::from_millis(80);
+
+/// The trips that show what sending costs a core need only take this long.
+pub const SENDING_SERIES_TIME: Duration = Duration::from_millis(15);
 
 /// Samples of a transfer agree if they differ by at most one part in this many. That is a quarter of a step between rates.
 pub const AGREEMENT_ONE_IN: usize = 16;

@@ -1,8 +1,8 @@
 //! Measuring the [`Machine`] at start-up, and agreeing on it.
 //!
 //! Process 0 times messages to *echoes*. One is on its own node, and a few are on other [hosts], spread over the job. The
-//! farthest of those gives the hop, and with as many more pairs as it takes, the rate of a host's port. Everybody else sleeps in
-//! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
+//! farthest of those gives the hop. The nearest gives the rate of a host's port, with as many more pairs as it takes: the farthest
+//! may just be the most disturbed. Everybody else sleeps in the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
 //! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
 
 mod echo;
@@ -30,10 +30,7 @@ use self::limits::{
     USUAL_COPY_BYTES_PER_MS, USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
 use self::stack::Stack;
-use self::timing::{
-    best, confirmed, first_of_the_slowest, least, nanoseconds, preferred, settled, slope, typical,
-    unless_unusual,
-};
+use self::timing::{best, confirmed, least, nanoseconds, preferred, settled, slope, typical, unless_unusual};
 use crate::directory::{Directory, Node};
 use crate::init::settings::Settings;
 use crate::progress::Runtime;
@@ -198,32 +195,40 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         fill(&mut known[Copy], || Ok(unless_unusual(USUAL_COPY_BYTES_PER_MS, copy_bytes_per_ms(&echo)?)))?;
         fill(&mut known[Fetch], || Ok(unless_unusual(USUAL_FETCH_BYTES_PER_MS, fetch_bytes_per_ms(&echo)?)))?;
     }
-    let scouts = echoes.scouts();
-    if let Some(&first) = scouts.first() {
-        let far = farthest(&Echo::new(runtime, first), &scouts)?;
-        let echo = Echo::new(runtime, scouts[far]);
-        let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
-        let port = known[Link].map_or_else(|| port_bytes_per_ms(&echo, echoes, far, hop_ns), Ok)?;
-        let link = fill(&mut known[Link], || Ok(echoes.hosts.share_of(port)))?;
-        // Receiving is taken to cost what sending does, but a hop includes both.
-        let message_ns = hop_ns.min(2 * least(|| echo.marginal_sending_ns())?);
-        let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()));
-        let message_ns = fill(&mut known[Message], || Ok(stack.message_ns(message_ns)))?;
-        let hop_ns = stack.hop_ns(hop_ns, message_ns);
-        // On a slow link nearby, hop times rate would make a window of less than a packet.
-        fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
-        fill(&mut known[Socket], || {
-            let sending_ns = |bytes| least(|| Ok(echo.trip(bytes)?.sending_ns));
-            Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns(EAGER_BYTES)?, sending_ns(0)?)))
-        })?;
-        if echoes.times_round && Machine::software_hop_ns(hop_ns) > 0 {
-            fill(&mut known[Tunnel], || tunnel_ns(&echo, &scouts))?;
-        }
-        if let (None, Some(&other)) = (known[Burst], scouts.iter().find(|&&other| other != scouts[far])) {
-            known[Burst] = Some(echoes.hosts.share_of(burst_bytes(&echo, &echo.towards(other), port)?));
-        }
+    if !echoes.receivers.is_empty() {
+        measure_network(runtime, echoes, &mut known)?;
     }
     Ok(known.over(Machine::default()))
+}
+
+fn measure_network(runtime: &Runtime, echoes: &Echoes, known: &mut Given) -> Result<(), Failure> {
+    let scouts = echoes.scouts();
+    let first = Echo::new(runtime, scouts[0]);
+    let ranking = survey(&first, &scouts)?;
+    let ((near_trip_ns, host), (_, far_host)) = (ranking[0], ranking[ranking.len() - 1]);
+    let [near, far] = [host, far_host].map(|host| first.towards(scouts[host]));
+    let hop_ns = known[Hop].map_or_else(|| one_way_ns(&far), Ok)?;
+    let near_hop_ns = hop_ns.min(near_trip_ns / 2);
+    let port = known[Link].map_or_else(|| port_bytes_per_ms(&near, echoes, host, near_hop_ns), Ok)?;
+    let link = fill(&mut known[Link], || Ok(echoes.hosts.share_of(port)))?;
+    // Receiving is taken to cost what sending does, but a hop includes both.
+    let message_ns = hop_ns.min(2 * least(near_hop_ns, || near.marginal_sending_ns())?);
+    let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()));
+    let message_ns = fill(&mut known[Message], || Ok(stack.message_ns(message_ns)))?;
+    let hop_ns = stack.hop_ns(hop_ns, message_ns);
+    // On a slow link nearby, hop times rate would make a window of less than a packet.
+    fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
+    fill(&mut known[Socket], || {
+        let sending_ns = |bytes| least(near_hop_ns, || Ok(near.trip(bytes)?.sending_ns));
+        Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns(EAGER_BYTES)?, sending_ns(0)?)))
+    })?;
+    if echoes.times_round && Machine::software_hop_ns(hop_ns) > 0 {
+        fill(&mut known[Tunnel], || tunnel_ns(&far, &scouts))?;
+    }
+    if let (None, Some(&(_, next))) = (known[Burst], ranking.get(1)) {
+        known[Burst] = Some(echoes.hosts.share_of(burst_bytes(&near, &near.towards(scouts[next]), port)?));
+    }
+    Ok(())
 }
 
 fn fill(
@@ -240,28 +245,27 @@ fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
     Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
 }
 
-/// The index of the peer whose answer a round waits for. All are timed at once, since trips in turn would add up.
-fn farthest(echo: &Echo, peers: &[Process]) -> Result<usize, Failure> {
+/// The quickest trip to each of `peers`, with its index, nearest first. All are timed at once, since trips in turn would add up.
+fn survey(echo: &Echo, peers: &[Process]) -> Result<Vec<(usize, usize)>, Failure> {
     // The first round has to open the connections.
     let mut quickest_ns = echo.round_ns(peers)?;
-    if peers.len() > 1 {
-        settled(|| {
-            let round_ns = echo.round_ns(peers)?;
-            for (quickest_ns, &time_ns) in quickest_ns.iter_mut().zip(&round_ns) {
-                *quickest_ns = time_ns.min(*quickest_ns);
-            }
-            Ok(round_ns[peers.len() - 1])
-        })?;
-    }
-    Ok(first_of_the_slowest(&quickest_ns))
+    settled(|| {
+        for (quickest_ns, answer_ns) in quickest_ns.iter_mut().zip(echo.round_ns(peers)?) {
+            *quickest_ns = answer_ns.min(*quickest_ns);
+        }
+        Ok(0)
+    })?;
+    let mut ranking: Vec<_> = quickest_ns.into_iter().zip(0..).collect();
+    ranking.sort_unstable();
+    Ok(ranking)
 }
 
 /// What each further peer adds to a round trip to the farthest. The sender's own clock shows none of it, since a tunnel
 /// works in another process.
 fn tunnel_ns(echo: &Echo, peers: &[Process]) -> Result<usize, Failure> {
     let farthest_ns = best(|| Ok(echo.trip(0)?.round_ns))?;
-    let others = peers.len() - 1;
-    Ok(typical(|| Ok(echo.round_ns(peers)?[others]))?.saturating_sub(farthest_ns) / others)
+    let round_ns = typical(|| Ok(echo.round_ns(peers)?.into_iter().fold(0, usize::max)))?;
+    Ok(round_ns.saturating_sub(farthest_ns) / (peers.len() - 1))
 }
 
 /// One connection fills neither a link that is faster than a core, nor a node's second interface. There, several pairs

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::limits::{
     AGREEMENT_ONE_IN, CORE_SPREAD, DOUBTFUL_SAMPLES, DOUBTFUL_SERIES_TIME, LARGEST_PARAMETER, LONG_SAMPLES,
-    SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
+    SENDING_SERIES_TIME, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
 };
 use crate::Failure;
 
@@ -17,9 +17,10 @@ pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
     series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4].min(2 * samples[0]))
 }
 
-/// The least of many samples, for work that noise can only make longer.
-pub fn least(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
-    series(SHORT_SAMPLES, sample).map(|samples| samples[0])
+/// The least of many samples, for work that noise can only make longer. Each takes a trip, so long hops get fewer.
+pub fn least(hop_ns: usize, sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    let trips = nanoseconds(SENDING_SERIES_TIME) / (2 * hop_ns).max(1);
+    series(trips.clamp(LONG_SAMPLES, SHORT_SAMPLES), sample).map(|samples| samples[0])
 }
 
 /// The least of a few samples.
@@ -66,12 +67,6 @@ fn has_time_left(taken: usize, quickest: Duration, elapsed: Duration) -> bool {
     elapsed < DOUBTFUL_SERIES_TIME && (taken == 1 || quickest * (taken as u32) < SERIES_TIME)
 }
 
-/// The index of the first of these times that the last, which is the longest, exceeds only by what may be noise.
-pub fn first_of_the_slowest(rising_ns: &[usize]) -> usize {
-    let slowest_ns = rising_ns[rising_ns.len() - 1];
-    rising_ns.partition_point(|&time_ns| time_ns < slowest_ns - slowest_ns / AGREEMENT_ONE_IN)
-}
-
 pub fn nanoseconds(time: Duration) -> usize {
     time.as_nanos().try_into().unwrap_or(usize::MAX)
 }
@@ -116,12 +111,6 @@ mod tests {
         let ms = Duration::from_millis;
         assert!(has_time_left(1, ms(100), ms(100)) && has_time_left(5, ms(2), ms(150)));
         assert!(!has_time_left(2, ms(50), ms(100)) && !has_time_left(1, ms(900), ms(900)));
-    }
-
-    #[test]
-    fn answers_that_only_waited_behind_a_slow_one_are_not_taken_for_it() {
-        assert_eq!(first_of_the_slowest(&[110, 120, 5000, 5002, 5004]), 2);
-        assert_eq!(first_of_the_slowest(&[110, 120, 5000]), 2);
     }
 
     #[test]
