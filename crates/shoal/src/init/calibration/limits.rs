@@ -24,7 +24,7 @@ pub const FEW_NODES: usize = 20;
 pub const SERIES_TIME: Duration = Duration::from_millis(80);
 
 /// The trips that show what sending costs a core need only take this long.
-pub const SENDING_SERIES_TIME: Duration = Duration::from_millis(15);
+pub const SENDING_SERIES_TIME: Duration = Duration::from_millis(30);
 
 /// Samples of a transfer agree if they differ by at most one part in this many. That is a quarter of a step between rates.
 pub const AGREEMENT_ONE_IN: usize = 16;
