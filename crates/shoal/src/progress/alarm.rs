@@ -10,27 +10,23 @@
 //! if that is long, it stops the alarm from ringing meanwhile. See journal/no-interruptions.md.
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
-};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create};
 use shoal_os::descriptor::Checked;
 
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
-    FLURRY_LEAVES, FLURRY_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL, TAKEOVER_TIME,
-    WINDOW_TAKEOVER_TIME,
+    FLURRY_LEAVES, FLURRY_TIME, LAST_LOOK_TIME, LONGEST_QUEUEING_TIME, LONGEST_TAKEOVER_TIME,
+    PATIENCE_ONE_IN, RANK_TURN_TIME, ROUND_INTERVAL, TAKEOVER_TIME, THRONG_RANKS, WINDOW_TAKEOVER_TIME,
 };
-use super::turn::Turn;
 
 /// Zero would disarm the timer.
 const AT_ONCE: Duration = Duration::from_nanos(1);
 
 pub struct Alarm {
-    timer: Arc<Checked>,
+    timer: Checked,
     pub housekeeping_timer: HousekeepingTimer,
     rings_at: Instant,
     /// When the caller last handed over, and how many more times it may leave before it does so again.
@@ -39,9 +35,13 @@ pub struct Alarm {
     /// Whether it has yet to take that work back, and when it last did.
     has_work_out: bool,
     taken_back_at: Instant,
-    /// How long the caller may stay away before the service thread takes over, beyond a turn.
+    /// How long the caller may stay away before the service thread takes over, beyond the queueing time.
     patience: Duration,
-    pub turn: Turn,
+    /// How long a caller that is ready to run may wait for its core. That is no absence, and the service thread would only
+    /// take the core from other ranks.
+    pub queueing_time: Duration,
+    /// Whether it was set for a sleep, and for later than a caller that leaves should have it.
+    is_far: bool,
     /// Where the caller was when it last left work behind.
     pub callers_core: Option<usize>,
 }
@@ -51,7 +51,7 @@ impl Alarm {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         Ok(Self {
-            timer: Arc::new(Checked::new(timer)),
+            timer: Checked::new(timer),
             housekeeping_timer: HousekeepingTimer::new(),
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
@@ -59,7 +59,8 @@ impl Alarm {
             has_work_out: false,
             taken_back_at: Instant::now(),
             patience: TAKEOVER_TIME,
-            turn: Turn::default(),
+            queueing_time: Duration::ZERO,
+            is_far: false,
             callers_core: None,
         })
     }
@@ -73,18 +74,44 @@ impl Alarm {
         self.set(Instant::now(), AT_ONCE);
     }
 
-    /// The caller is about to let go of the lock, and sleep.
-    pub fn ring_for_sleeper(&mut self) {
-        self.set(Instant::now(), AT_ONCE + self.turn.parking_time());
+    /// Says how many ranks there are to a core.
+    pub fn set_crowding(&mut self, crowding: usize) {
+        let ranks = if crowding < THRONG_RANKS { 0 } else { crowding.try_into().unwrap_or(u32::MAX) };
+        self.queueing_time = (RANK_TURN_TIME * ranks).min(LONGEST_QUEUEING_TIME);
     }
 
-    /// A way to ring that takes no lock, for a signal handler. The lock's holder may put that ring off.
-    pub fn ringer(&self) -> impl Fn() + Send + Sync + use<> {
-        let timer = Arc::downgrade(&self.timer);
-        let ring = |timer: Arc<Checked>| {
-            timerfd_settime(timer.get().ok()?, TimerfdTimerFlags::empty(), &once(AT_ONCE)).ok()
-        };
-        move || _ = timer.upgrade().and_then(ring)
+    /// A caller puts this alarm off only when it is near, and may have to queue for the core before that and after it.
+    fn last_look_time(&self) -> Duration {
+        LAST_LOOK_TIME + 4 * self.queueing_time
+    }
+
+    /// The caller is about to sleep for at most `timeout`. Returns when it is overdue, and has the alarm ring no sooner.
+    pub fn outlast_sleep(&mut self, now: Instant, timeout: Duration) -> Instant {
+        let overdue_at = now + timeout + self.last_look_time() / 2;
+        self.outlast(now, overdue_at);
+        self.go_stale();
+        overdue_at
+    }
+
+    /// Has the alarm ring after `time`, with a margin that spares the next few sleeps the system call.
+    pub fn outlast(&mut self, now: Instant, time: Instant) {
+        if self.rings_at < time {
+            let delay = time - now + self.last_look_time() / 2;
+            self.set(now, delay);
+            self.is_far = delay > 2 * self.last_look_time();
+        }
+    }
+
+    /// Whether a caller that leaves nothing pending must [bring it near](Self::bring_near).
+    #[inline]
+    pub fn is_far(&self) -> bool {
+        self.is_far
+    }
+
+    pub fn bring_near(&mut self, now: Instant) {
+        if self.is_far {
+            self.set(now, self.last_look_time());
+        }
     }
 
     /// The caller is leaving work behind.
@@ -120,7 +147,7 @@ impl Alarm {
             self.go_stale();
         }
         if is_alone && self.is_takeover_pending(now) && period + period / 2 >= self.time_left(now) {
-            self.set(now, self.turn.last_look_time());
+            self.set(now, self.last_look_time());
         }
     }
 
@@ -143,7 +170,7 @@ impl Alarm {
     /// Has the service thread take over soon, unless a caller does.
     #[inline]
     pub fn arm_takeover(&mut self, now: Instant) {
-        let patience = self.turn.after(self.patience);
+        let patience = self.patience + self.queueing_time;
         if !(patience / 2..=patience).contains(&self.time_left(now)) {
             self.set(now, self.housekeeping_timer.next_beat(now) - now + (patience - ROUND_INTERVAL));
         }
@@ -154,21 +181,21 @@ impl Alarm {
         if now < self.handed_over_at + FLURRY_TIME {
             // It is likely to hand over again at once, which would undo a long delay.
             self.arm_takeover(now);
-        } else if self.time_left(now) <= self.turn.after(TAKEOVER_TIME.max(self.patience / 2)) {
-            self.set(now, self.turn.last_look_time());
+        } else if self.time_left(now) <= TAKEOVER_TIME.max(self.patience / 2) + self.queueing_time {
+            self.set(now, self.last_look_time());
         }
     }
 
     /// Like [`put_off`](Self::put_off), however far off the alarm is.
     pub fn renew(&mut self, now: Instant) {
         if now >= self.handed_over_at + LONGEST_TAKEOVER_TIME {
-            self.set(now, self.turn.last_look_time());
+            self.set(now, self.last_look_time());
         }
     }
 
     /// Whether it is about to ring, or has rung.
-    pub fn is_near(&self, now: Instant) -> bool {
-        self.time_left(now) <= self.turn.after(self.patience)
+    fn is_near(&self, now: Instant) -> bool {
+        self.time_left(now) <= self.patience + self.queueing_time
     }
 
     /// Whether the caller left so lately that it may well be back.
@@ -186,7 +213,7 @@ impl Alarm {
 
     fn set(&mut self, now: Instant, delay: Duration) {
         self.timer.set_timer(TimerfdTimerFlags::empty(), &once(delay));
-        self.rings_at = now + delay;
+        (self.rings_at, self.is_far) = (now + delay, false);
         self.go_stale();
     }
 }
@@ -222,7 +249,7 @@ mod tests {
 
     fn steps_with_a_ring_among(crowding: usize, overlap: Duration, computing: Duration) -> usize {
         let (mut alarm, mut now) = (Alarm::new().unwrap(), Instant::now());
-        alarm.turn = Turn::among(crowding, Duration::from_millis(1));
+        alarm.set_crowding(crowding);
         let step = |_| {
             for _ in 0..8 {
                 now += Duration::from_micros(5);

@@ -3,7 +3,7 @@
 //! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Start-up says whether a
 //! process [may have one](Surroundings), but other jobs may be on the same cores. So it also counts how many of its
 //! yields really gave the core away, and for how long. On a core of its own it stays awake through any wait of a step.
-//! On a shared one it sleeps sooner, and where hops are long it takes short sleeps almost at once.
+//! On a shared one it sleeps sooner, almost at once where hops are long, and at once in a [throng](THRONG_RANKS).
 
 use std::hint;
 use std::time::{Duration, Instant};
@@ -14,9 +14,8 @@ use shoal_wire::Sources;
 use super::home::Home;
 use super::limits::{
     LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, ROOMY_HOP, SAMPLE_YIELDS,
-    SHARED_CORE_ONE_IN, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
+    SHARED_CORE_ONE_IN, SPIN_PASSES, THRONG_RANKS, WAKEFUL_TIME, YIELD_TIME,
 };
-use super::turn::Turn;
 
 /// What start-up knows of a process's place.
 #[derive(Clone, Copy)]
@@ -61,7 +60,7 @@ pub struct Backoff {
     is_unwakeable: bool,
     has_cheap_polls: bool,
     may_own_core: bool,
-    turn: Turn,
+    is_in_throng: bool,
     pub is_idle_spare: bool,
     home: Option<Home>,
     is_crowded: bool,
@@ -76,7 +75,7 @@ impl Backoff {
         self.has_cheap_polls = !surroundings.polls_in_kernel;
         self.is_unwakeable = !surroundings.can_be_woken;
         self.may_own_core = surroundings.leave_a_core_to_each();
-        self.turn = Turn::among(surroundings.crowding, surroundings.hop);
+        self.is_in_throng = surroundings.crowding >= THRONG_RANKS;
     }
 
     /// Says that no core need be shared.
@@ -92,27 +91,26 @@ impl Backoff {
         (self.waited, self.has_invited) = (Duration::ZERO, false);
     }
 
-    /// It is time to sleep, as when a short sleep has run to its end and brought nothing.
+    /// It is time to sleep on all sources, as when a sleep on the futex has run to its end and brought nothing.
     pub fn exhaust(&mut self) {
         self.is_exhausted = true;
     }
 
-    /// One of a series of shorter sleeps has ended.
-    pub fn tire(&mut self, has_large_call: bool) {
-        self.is_exhausted |= self.first_yield.get_or_insert_with(Instant::now).elapsed()
-            >= self.turn.restless_time(has_large_call);
+    /// Whether a waiter may sleep by the clock. In a throng those that found nothing would keep the core from the rest.
+    pub fn may_nap(&self) -> bool {
+        !self.is_exhausted && !self.is_in_throng
     }
 
     /// A nap has ended. After many in a row it is time to sleep.
     pub fn count_nap(&mut self) {
-        self.is_exhausted |= self.first_yield.get_or_insert_with(Instant::now).elapsed()
-            >= self.turn.after(LONGEST_YIELD_TIME);
+        self.is_exhausted |=
+            self.first_yield.get_or_insert_with(Instant::now).elapsed() >= LONGEST_YIELD_TIME;
     }
 
-    /// Whether it is time for a short sleep, even with no poller. Among dozens of ranks to a core it always is.
+    /// Whether it is time to sleep, even with no poller.
     #[inline]
     pub fn is_drowsy(&self) -> bool {
-        self.is_drowsy || self.turn.is_long()
+        self.is_drowsy || self.is_exhausted || self.is_in_throng
     }
 
     /// Whether it has been yielding for `time`, or is drowsy.
@@ -121,7 +119,7 @@ impl Backoff {
         self.waited >= time || self.is_drowsy
     }
 
-    /// Whether it is time to sleep.
+    /// Whether it is time to sleep on all sources.
     #[inline]
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
@@ -178,7 +176,7 @@ impl Backoff {
         let stays_awake =
             may_sleep && self.owns_core() && (self.is_unwakeable || waited < OWN_CORE_YIELD_TIME);
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME && !stays_awake;
-        if waited >= self.turn.after(LONGEST_YIELD_TIME) && !stays_awake {
+        if waited >= LONGEST_YIELD_TIME && !stays_awake {
             self.is_exhausted = true;
             // A caller that polls goes on yielding instead, until a whole sample shows that the core is its
             // own.
@@ -194,7 +192,7 @@ impl Backoff {
                 self.lost += sample_time;
             }
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
-            self.is_exhausted = waited >= self.turn.after(YIELD_TIME) && !stays_awake;
+            self.is_exhausted = waited >= YIELD_TIME && !stays_awake;
             self.yields = 0;
             if let Some(home) = self.home.filter(|_| self.is_crowded) {
                 home.go();
@@ -268,13 +266,13 @@ mod tests {
     }
 
     #[test]
-    fn among_dozens_to_a_core_a_waiter_sleeps_without_polling_and_by_itself_beside_a_large_call() {
-        let mut backoff = Backoff::default();
-        backoff.set_surroundings(Surroundings { crowding: 64, ..ROOMY });
-        backoff.renew();
-        assert!(backoff.is_drowsy());
-        let [beside, alone] = [true, false].map(|has_large_call| backoff.turn.restless_time(has_large_call));
-        assert!(beside >= 10 * alone);
+    fn among_dozens_to_a_core_a_waiter_sleeps_without_polling_whatever_the_hop() {
+        for surroundings in [ROOMY, NEAR] {
+            let mut backoff = Backoff::default();
+            backoff.set_surroundings(Surroundings { crowding: 64, ..surroundings });
+            backoff.renew();
+            assert!(backoff.is_drowsy());
+        }
     }
 
     /// Otherwise it is preempted inside the lock, and its service thread cannot drive the engine.

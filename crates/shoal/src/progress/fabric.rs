@@ -1,11 +1,11 @@
 //! The real [`Fabric`](shoal_wire::Fabric): shared memory within a node, and the [`Network`] beyond it.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_os::descriptor::{Checked, await_input};
+use shoal_os::descriptor::Checked;
 use shoal_os::{Compressor, Intent, Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -162,17 +162,6 @@ impl RealFabric {
         self.network.close_desk();
         self.node.set_thresholds(thresholds);
         self.node.announce_sleep(awaited);
-    }
-
-    /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
-    pub fn await_work(&mut self, longest: Duration) {
-        let longest = self.time_to_repair().map_or(longest, |due| due.min(longest));
-        let timeout = self.time_to_delivery().map_or(longest, |due| due.min(longest));
-        let doorbell = self.node.doorbell();
-        let [has_rung, _] = await_input([doorbell.as_fd(), self.network.any_work()], 2, Some(timeout));
-        if has_rung {
-            doorbell.answer();
-        }
     }
 
     /// Says that the doorbell need not be rung after all.

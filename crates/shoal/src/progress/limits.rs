@@ -39,7 +39,7 @@ pub const SHARED_CORE_ONE_IN: u32 = 4;
 /// hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
-/// How long a waiter sleeps instead of yielding, where its poll group has a poller.
+/// How long a waiter sleeps on its futex, deaf to other nodes, beyond the time for which it may queue for its core.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
 /// How long a caller yields on the short path before it leaves that, and how long in a poll group.
@@ -81,13 +81,16 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// What each rank adds to a [turn](super::turn) of its core, and the fewest and the most ranks that count.
-pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
-pub const SHORTEST_TURN_RANKS: usize = 16;
-pub const LONGEST_TURN_RANKS: usize = 64;
+/// From so many ranks to a core they are a *throng*. A yield then costs as much as a sleep, since the caches are cold, and keeps
+/// a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
+pub const THRONG_RANKS: usize = 16;
 
-/// For so many turns a rank that waits beside a large call sleeps by itself. See journal/needless-wake-ups.md.
-pub const LARGE_CALL_TURNS: u32 = 16;
+/// What each rank of a throng adds to the wait for its core, and the most that the timers allow for.
+pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
+pub const LONGEST_QUEUEING_TIME: Duration = Duration::from_millis(64);
+
+/// The longest sleep of a caller with no timer to run. It bounds how long the engine lies idle if a signal handler takes the caller away.
+pub const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;

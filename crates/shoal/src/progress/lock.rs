@@ -11,23 +11,19 @@ use shoal_program::exit;
 use super::limits::{HANDLER_TIMEOUT, LAST_WORDS_INTERVAL, WAY_TIME};
 use super::service::give_up;
 
-/// The engine's lock. Its two flags are hints that the holder reads once a pass. They publish nothing, but
-/// are set before a nudge.
+/// The engine's lock. Its two flags are hints that the holder reads once a pass.
 pub struct Lock<T> {
     mutex: BiasedMutex<T>,
     contenders: AtomicUsize,
     is_summoned: AtomicBool,
-    /// Gets the attention of a holder that is in a short sleep.
-    nudge: Box<dyn Fn() + Send + Sync>,
 }
 
 impl<T> Lock<T> {
-    pub fn new(value: T, nudge: impl Fn() + Send + Sync + 'static) -> Self {
+    pub fn new(value: T) -> Self {
         Self {
             mutex: BiasedMutex::new(value),
             contenders: AtomicUsize::new(0),
             is_summoned: AtomicBool::new(false),
-            nudge: Box::new(nudge),
         }
     }
 
@@ -65,7 +61,6 @@ impl<T> Lock<T> {
             }
         }
         self.contenders.fetch_add(1, SeqCst);
-        (self.nudge)();
         let guard = self.mutex.lock();
         self.contenders.fetch_sub(1, Relaxed);
         guard
@@ -76,7 +71,6 @@ impl<T> Lock<T> {
         let (start, mut guard) = (Instant::now(), self.try_enter());
         self.contenders.fetch_add(1, SeqCst);
         while guard.is_none() && start.elapsed() < timeout {
-            (self.nudge)();
             thread::sleep(LAST_WORDS_INTERVAL);
             guard = self.try_enter();
         }
@@ -130,7 +124,6 @@ impl<T> Lock<T> {
     /// Asks the holder to do the service thread's work, which is cheaper than handing over.
     pub fn summon(&self) {
         self.is_summoned.store(true, SeqCst);
-        (self.nudge)();
     }
 
     #[inline]
@@ -165,7 +158,7 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "nothing else runs code in a signal handler")]
     fn a_signal_handler_does_not_make_way_for_the_call_that_it_has_interrupted() {
-        static LOCK: LazyLock<Lock<()>> = LazyLock::new(|| Lock::new((), || {}));
+        static LOCK: LazyLock<Lock<()>> = LazyLock::new(|| Lock::new(()));
         static STEPS: AtomicUsize = AtomicUsize::new(0);
         unsafe extern "C" {
             fn signal(number: c_int, handler: extern "C" fn(c_int)) -> usize;
@@ -199,7 +192,7 @@ mod tests {
 
     #[test]
     fn a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow() {
-        let (lock, timeout) = (Lock::new((), || {}), Duration::from_millis(10));
+        let (lock, timeout) = (Lock::new(()), Duration::from_millis(10));
         let guard = lock.enter();
         assert!(lock.is_jammed(timeout));
         thread::scope(|scope| {

@@ -1,8 +1,8 @@
 //! The engine at work in a real process: one lock, callers that wait, and a service thread.
 //!
 //! Whoever holds the lock drives the engine. A caller that waits does so itself, with no hand-over and, inside
-//! a node, no system call. One that has waited long goes to sleep, and from then on is like one that is away
-//! computing: the service thread drives, and wakes it when anything moves.
+//! a node, no system call. One that has waited long [sleeps](sleep), and is woken when there is work. The service
+//! thread drives only for a caller that is away.
 
 mod alarm;
 mod backoff;
@@ -20,12 +20,12 @@ mod membership;
 mod policy;
 mod service;
 mod short_wait;
+mod sleep;
 pub(crate) mod standby;
 mod standstill;
 mod state;
 #[cfg(test)]
 mod tests;
-mod turn;
 mod warnings;
 
 use std::io;
@@ -42,15 +42,15 @@ use shoal_wire::CommId;
 use self::alarm::Alarm;
 use self::backoff::Surroundings;
 pub use self::engine_guard::EngineGuard;
+use self::fabric::Descriptors;
 pub(crate) use self::fabric::RealFabric;
 use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 pub(crate) use self::membership::coarse_now_ns;
-use self::state::State;
 pub use self::state::report;
-use self::turn::Turn;
+use self::state::{Respite, State};
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
 use crate::diagnose::crash_report::Collector;
 use crate::diagnose::messages;
@@ -60,6 +60,7 @@ use crate::directory::Directory;
 use crate::init::Joined;
 use crate::init::settings::Settings;
 use crate::net::NetworkSetup;
+use crate::shm::Futex;
 
 /// The engine on the real fabric.
 pub type RealEngine = Engine<RealFabric>;
@@ -67,6 +68,9 @@ pub type RealEngine = Engine<RealFabric>;
 /// A process's engine, for any number of threads. The closures run under the lock, and must not block.
 pub struct Runtime {
     lock: Arc<Lock<State>>,
+    /// What threads sleep on, without the lock.
+    descriptors: Arc<Descriptors>,
+    futex: Futex,
     /// The service thread, until the runtime stops.
     service: Mutex<Option<JoinHandle<()>>>,
     launcher: Mutex<Option<Box<dyn Bootstrap>>>,
@@ -131,16 +135,18 @@ impl Runtime {
         )?;
         let collector =
             Collector { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
-        let (handler, waker) = (messages::handler(fabric.slots(), residents, collector), fabric.waker());
-        let state = State::new(Engine::new(fabric, job), Alarm::new()?);
-        let lock = Arc::new(Lock::new(state, waker));
+        let handler = messages::handler(fabric.slots(), residents, collector);
+        let (descriptors, futex) = (Arc::new(fabric.descriptors()?), fabric.futex());
+        let lock = Arc::new(Lock::new(State::new(Engine::new(fabric, job), Alarm::new()?)));
         // Ending a bias takes a lock of the whole kernel, for which a crowd should not queue.
         if crowding == 1 {
             lock.favour_this_thread();
         }
-        let service = service::spawn(lock.clone())?;
+        let service = service::spawn(lock.clone(), descriptors.clone())?;
         let runtime = Self {
             lock,
+            descriptors,
+            futex,
             service: Mutex::new(Some(service)),
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
@@ -174,7 +180,7 @@ impl Runtime {
             cores: shoal_os::process::online_cores(),
             quota_cores: shoal_os::room::quota_cores(),
         });
-        state.alarm.turn = Turn::among(machine.crowding, hop);
+        state.alarm.set_crowding(machine.crowding);
         if machine.crowding == 1 {
             // A setting may say so where the count of cores did not.
             self.lock.favour_this_thread();
@@ -203,7 +209,7 @@ impl Runtime {
         state.engine.fabric().send_held();
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
-        let should_yield = state.pass(None);
+        let should_yield = state.pass(false) == Respite::Yield;
         if let Some(upcall) = state.engine.next_upcall(shoal_os::process::is_program_thread) {
             state = self.run_upcall(state, &upcall);
         }
@@ -314,7 +320,9 @@ impl Runtime {
         mut finish: impl FnMut(&mut State) -> Option<T>,
     ) -> T {
         state.backoff.renew();
+        let mut is_tired = false;
         loop {
+            let may_sleep = std::mem::take(&mut is_tired);
             state.end_standstill();
             self.answer_summons(&mut state);
             if let Some(result) = finish(&mut state) {
@@ -325,15 +333,22 @@ impl Runtime {
                 state = self.run_upcall(state, &upcall);
                 continue;
             }
-            if state.backoff.is_exhausted() && !state.is_stopped {
-                state = self.park(state);
+            if may_sleep {
+                state = self.sleep(state);
                 continue;
             }
-            if state.pass(Some(&self.lock)) {
-                thread::yield_now();
-            }
+            let respite = state.pass(true);
             if state.engine.has_upcalls() {
-                state.wake_parked();
+                state.sleepers.wake();
+            }
+            if respite == Respite::Sleep && !state.is_stopped {
+                // That may end the wait, so it looks once more.
+                state.tick(Instant::now());
+                is_tired = true;
+                continue;
+            }
+            if respite != Respite::None {
+                thread::yield_now();
             }
             if self.lock.is_wanted() {
                 state = self.lock.make_way(state);
@@ -353,30 +368,7 @@ impl Runtime {
         let mut state = self.lock.enter();
         state.end_standstill();
         state.backoff.renew();
-        state.pass(None);
-        state
-    }
-
-    /// Sleeps until another thread has news of the engine.
-    #[cold]
-    fn park<'a>(&'a self, mut state: BiasedGuard<'a, State>) -> BiasedGuard<'a, State> {
-        // Not `thread::park`, which is gone by the time that the destructors of a thread's keys run.
-        let news = Arc::new(OnceLock::new());
-        state.engine.fabric().stand_down();
-        state.parked.push(news.clone());
-        state.keep_timers_running();
-        state.alarm.ring_for_sleeper();
-        drop(state);
-        news.wait();
-        let mut state = self.lock.enter();
-        if let Some(question) = state.sleepers_question.take() {
-            // This takes the loader's lock, whose holder may want the engine's.
-            State::leave(state);
-            let site = shoal_program::exit::call_site().map(Into::into);
-            state = self.lock.enter();
-            let State { engine, queues, .. } = &mut *state;
-            crate::diagnose::status::answer_from_call(engine, queues, &question, site);
-        }
+        state.pass(false);
         state
     }
 

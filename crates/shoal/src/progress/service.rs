@@ -1,7 +1,7 @@
-//! The service thread, which stands in for a caller that is computing or asleep.
+//! The service thread, which stands in for a caller that is away.
 //!
 //! It sleeps until a control message, a connection, a new view or the alarm. Only while it drives the engine
-//! do data frames and the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
+//! do data frames and the doorbell wake it too. It never drives for a caller that [sleeps](super::sleep) in a wait.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -15,24 +15,22 @@ use shoal_wire::Sources;
 
 use super::fabric::Descriptors;
 use super::limits::{
-    LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES,
+    FIRST_SHORT_SLEEP, LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
+    SERVICE_STACK_BYTES,
 };
 use super::lock::Lock;
 use super::policy::ProgressPolicy;
 use super::state::{State, announce_sleep};
-use super::turn::Turn;
 use super::{ending, report};
 
 /// What Rust's own runtime exits with after a panic.
 const PANIC_STATUS: i32 = 101;
 
-pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
-    let (descriptors, alarm) = {
-        let mut state = lock.enter();
-        (state.engine.fabric().descriptors()?, state.alarm.event_fd()?)
-    };
+pub fn spawn(lock: Arc<Lock<State>>, descriptors: Arc<Descriptors>) -> io::Result<JoinHandle<()>> {
+    let alarm = lock.enter().alarm.event_fd()?;
+    let policy = ProgressPolicy::default();
     let mut service =
-        Service { lock, descriptors, alarm, policy: ProgressPolicy::default(), turn: Turn::default() };
+        Service { lock, descriptors, alarm, policy, queueing_time: Duration::ZERO, has_doorbell_rung: false };
     let (ready, until_ready) = mpsc::channel::<()>();
     let serve = move || {
         shoal_os::process::request_time_slice(SERVICE_SLICE);
@@ -55,11 +53,13 @@ pub fn give_up(reason: &str) -> ! {
 
 struct Service {
     lock: Arc<Lock<State>>,
-    descriptors: Descriptors,
+    descriptors: Arc<Descriptors>,
     alarm: Checked,
     policy: ProgressPolicy,
     /// As it was when this thread last had the lock.
-    turn: Turn,
+    queueing_time: Duration,
+    /// It is answered under the lock, since it may be a watcher's by then.
+    has_doorbell_rung: bool,
 }
 
 /// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
@@ -82,19 +82,20 @@ impl Service {
     /// Attends to the engine, or has the lock's holder do so. `None` once the runtime has stopped.
     fn get_attention(&mut self) -> Option<Sleep> {
         let lock = self.lock.clone();
-        let first_sleep = self.turn.first_short_sleep();
+        // Nothing may end this sleep early, so it stays well within the holder's wait for its core.
+        let first_sleep = FIRST_SHORT_SLEEP + self.queueing_time / 8;
         let mut short_sleep = first_sleep;
         loop {
             if let Some(mut state) =
                 lock.try_enter().filter(|state| state.standstill.is_none() || state.is_stopped)
             {
                 lock.clear_summons();
-                self.turn = state.alarm.turn;
+                self.queueing_time = state.alarm.queueing_time;
                 return (!state.is_stopped).then(|| self.stand_in(&mut state));
             }
             lock.summon();
             let alarm_rang = self.short_sleep(short_sleep);
-            // A ring may be from a caller that has answered the summons and then gone to sleep.
+            // A ring may be from a caller that has answered the summons and then left.
             if !alarm_rang && !lock.is_summoned() {
                 return Some(Sleep::default());
             }
@@ -120,32 +121,39 @@ impl Service {
     }
 
     fn attend(&mut self, state: &mut State) -> Sleep {
-        let has_sleepers = !state.parked.is_empty();
         let mut announced = None;
         state.alarm.go_stale();
-        let now = Instant::now();
-        if !has_sleepers && state.alarm.is_takeover_pending(now) {
+        let (now, has_doorbell_rung) = (Instant::now(), std::mem::take(&mut self.has_doorbell_rung));
+        let watch = state.sleepers.check_watch(now);
+        if let Some(overdue_at) = watch {
+            state.alarm.outlast(now, overdue_at);
+        } else if !state.sleepers.is_empty() {
+            // One of them takes the watch.
+            state.sleepers.wake();
+            state.alarm.arm_takeover(now);
+        } else if has_doorbell_rung {
+            self.descriptors.doorbell.answer();
+        }
+        if watch.is_some() || state.alarm.is_takeover_pending(now) {
             // The caller will be back soon, and would lose its core for as long as this thread moved data.
             let has_moved = state.engine.progress(Sources::All);
             state.run_timers(has_moved, now);
+            state.sleepers.wake_watcher();
             return Sleep::default();
         }
         loop {
             let has_moved = self.drive(state);
-            state.answer_questions();
-            if shoal_program::exit::has_appeal() {
-                state.wake_parked();
-            }
+            state.answer_questions(false);
             let now = Instant::now();
             let is_stirred = has_moved || state.is_tick_due(now);
             if is_stirred {
                 state.tick(now);
             }
-            if has_sleepers && state.parked.is_empty() || self.lock.is_wanted() {
+            if self.lock.is_wanted() {
                 state.alarm.arm_takeover(now);
                 return Sleep::default();
             }
-            if !has_sleepers && state.alarm.is_takeover_pending(now) {
+            if state.alarm.is_takeover_pending(now) {
                 return Sleep::default();
             }
             // A tick that is due after the alarm is left to that, which a caller at work keeps putting off.
@@ -153,17 +161,14 @@ impl Service {
                 .next_tick
                 .filter(|&due| !state.alarm.rings_between(now, due))
                 .map(|due| due.saturating_duration_since(now));
-            // Only for a caller that sleeps. One that computes repairs its losses when it is back.
-            let repair = has_sleepers.then(|| state.engine.fabric().time_to_repair()).flatten();
-            let timeout =
-                tick.into_iter().chain(repair).chain(state.engine.fabric().time_to_delivery()).min();
+            // A caller that computes repairs its losses when it is back.
+            let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
             if is_stirred {
                 announced = None;
-            } else if !has_sleepers && !state.engine.is_busy() {
+            } else if !state.engine.is_busy() {
                 return Sleep { is_driving: false, timeout, callers_core: None };
             } else if !self.policy.linger(now) && announce_sleep(&mut state.engine, &mut announced) {
-                let callers_core = state.alarm.callers_core.filter(|_| !has_sleepers);
-                return Sleep { is_driving: true, timeout, callers_core };
+                return Sleep { is_driving: true, timeout, callers_core: state.alarm.callers_core };
             }
         }
     }
@@ -176,7 +181,7 @@ impl Service {
             passes += 1;
             has_worked |= state.engine.has_worked();
             state.engine.fabric().withdraw_sleep();
-            if !state.parked.is_empty() || self.lock.is_wanted() {
+            if self.lock.is_wanted() {
                 break;
             }
         }
@@ -187,8 +192,8 @@ impl Service {
         passes > 0
     }
 
-    fn sleep(&self, sleep: &Sleep) {
-        let Descriptors { control, view, data, doorbell } = &self.descriptors;
+    fn sleep(&mut self, sleep: &Sleep) {
+        let Descriptors { control, view, data, doorbell } = &*self.descriptors;
         let watched =
             [self.alarm.unchecked(), control.unchecked(), view.as_fd(), data.unchecked(), doorbell.as_fd()];
         let count = if sleep.is_driving { watched.len() } else { 3 };
@@ -199,8 +204,6 @@ impl Service {
         if view_rang {
             view.silence();
         }
-        if doorbell_rang {
-            doorbell.answer();
-        }
+        self.has_doorbell_rung |= doorbell_rang;
     }
 }

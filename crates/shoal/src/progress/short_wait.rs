@@ -95,6 +95,8 @@ impl ShortWait<'_> {
             } else if self.looks == 0 {
                 lookout.relieve();
             }
+        } else if self.backoff.is_drowsy() {
+            return Break(());
         }
         let awaits_hop = self.spans_nodes && awaited != Awaited::Counters;
         if awaits_hop && self.backoff.invites_helpers() || self.backoff.rest(Sources::Node, true) {

@@ -29,7 +29,8 @@ pub(crate) fn stand_by(
         }
         is_spared
     };
-    let wake = runtime.lock.enter().alarm.ringer();
+    let doorbell = Arc::downgrade(&runtime.descriptors.doorbell);
+    let wake = move || _ = doorbell.upgrade().inspect(|doorbell| doorbell.ring_own());
     outliving_user_signals(|| with_appeals(wake, is_spared, wait))
 }
 

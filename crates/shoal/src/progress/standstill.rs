@@ -202,7 +202,7 @@ fn on_exit(status: u8) {
         let is_vouched_for = status == 0 || is_repeated;
         state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false });
         // A handler may join a thread that is in a call, which has nobody else to drive the engine for it now.
-        state.wake_parked();
+        state.sleepers.wake();
     }
     if status == 0
         && exit::is_status_known()

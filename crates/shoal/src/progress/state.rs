@@ -2,7 +2,6 @@
 
 use std::hint;
 use std::io::{self, Write};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use rustix::time::Timespec;
@@ -16,18 +15,24 @@ use super::backoff::Backoff;
 use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, EARLY_TICK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
-    WINDOW_TAKEOVER_TIME,
+    CLOCK_PASSES, EARLY_TICK_TIME, NAP_TIME, TAKEOVER_TIME, TICK_INTERVAL, WINDOW_TAKEOVER_TIME,
 };
-use super::lock::Lock;
 use super::short_wait::ShortCalls;
+use super::sleep::Sleepers;
 use super::standstill::{self, Copies, Standstill};
 use super::{RealEngine, warnings};
 use crate::control::ControlQueues;
 use crate::diagnose::status::{ControlMessage, answer_questions};
-use crate::shm::Futex;
 
 pub(crate) type Notice = Box<dyn Fn(&RealEngine) + Send>;
+
+/// What a caller should do after a pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Respite {
+    None,
+    Yield,
+    Sleep,
+}
 
 pub struct State {
     pub engine: RealEngine,
@@ -35,8 +40,7 @@ pub struct State {
     pub backoff: Backoff,
     /// The control queues that bring the questions of `shoal status`.
     pub queues: ControlQueues,
-    /// Callers asleep until something moves. The service thread drives the engine for them.
-    pub parked: Vec<Arc<OnceLock<()>>>,
+    pub sleepers: Sleepers,
     pub next_tick: Option<Instant>,
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
@@ -55,7 +59,7 @@ pub struct State {
     /// See [`Runtime::on_tick`](super::Runtime::on_tick).
     pub(super) on_tick: Option<Notice>,
     /// No tick is due soon enough for a timer that a caller starts.
-    is_dozing: bool,
+    pub(super) is_dozing: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
     /// housekeeping too.
     passes: u32,
@@ -63,19 +67,17 @@ pub struct State {
     pub(super) short_calls: ShortCalls,
     /// The first hand-over since any thread last made a pass.
     pub(super) undriven_since: Option<Instant>,
-    futex: Futex,
     idle_memory: IdleMemory,
 }
 
 impl State {
     pub fn new(mut engine: RealEngine, alarm: Alarm) -> Self {
         Self {
-            futex: engine.fabric().futex(),
+            sleepers: Sleepers::new(engine.fabric().waker()),
             queues: engine.fabric().heartbeat().queues(),
             engine,
             alarm,
             backoff: Backoff::default(),
-            parked: Vec::new(),
             next_tick: None,
             is_dismissed: false,
             told_recoveries: 0,
@@ -95,59 +97,60 @@ impl State {
         }
     }
 
-    /// A caller's pass over the sources that matter now, with a rest if it finds nothing. One that blocks
-    /// passes the lock that it holds, and may take a short sleep. Returns whether the caller should yield.
+    /// A caller's pass over the sources that matter now. Only one that `is_blocked` is told to sleep.
     #[inline]
-    pub fn pass(&mut self, blocking: Option<&Lock<Self>>) -> bool {
-        let mut should_yield = false;
+    pub fn pass(&mut self, is_blocked: bool) -> Respite {
+        let mut respite = Respite::None;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
-        if blocking.is_some() {
+        if is_blocked {
             self.engine.fabric().note_waiting();
         }
         self.undriven_since = None;
         let has_moved =
-            if blocking.is_some() { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };
+            if is_blocked { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };
         // Such a pass may be long. Left as it was, the alarm would ring as soon as the caller computes, and take its core.
         if self.engine.has_large_collective() {
             self.alarm.go_stale();
         }
         if has_moved {
-            // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
-            if self.engine.has_worked() {
-                self.backoff.renew();
-            }
-            self.wake_parked();
-        } else if blocking.is_some() && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded()
-        {
+            self.note_movement();
+        } else if is_blocked && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded() {
             hint::spin_loop();
-        } else if blocking.is_some() && self.backoff.shares_core() && self.engine.awaits_only_agents() {
+        } else if is_blocked && self.backoff.shares_core() && self.engine.awaits_only_agents() {
             // They need the core, and a new view ends a sleep.
             self.backoff.exhaust();
-        } else if blocking.is_some() && self.may_nap() {
+            respite = Respite::Sleep;
+        } else if is_blocked && self.may_nap() {
             self.nap();
-        } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
-            self.short_sleep(lock);
-        } else {
-            should_yield =
-                blocking.is_some() && sources == Sources::Network && self.backoff.invites_helpers()
-                    || self.backoff.rest(sources, blocking.is_some());
+        } else if is_blocked && (self.backoff.is_drowsy() || self.has_poller()) {
+            respite = Respite::Sleep;
+        } else if is_blocked && sources == Sources::Network && self.backoff.invites_helpers()
+            || self.backoff.rest(sources, is_blocked)
+        {
+            respite = Respite::Yield;
         }
-        if self.passes.is_multiple_of(CLOCK_PASSES) {
+        // One that sleeps now runs the timers first, and is woken by all sources.
+        if self.passes.is_multiple_of(CLOCK_PASSES) && respite != Respite::Sleep {
             self.round_if_due();
         }
-        should_yield
+        respite
     }
 
+    /// Follows a caller's pass in which something has moved.
     #[inline]
-    fn may_sleep(&mut self) -> bool {
-        (self.backoff.is_drowsy() || self.has_poller()) && self.parked.is_empty()
+    pub(super) fn note_movement(&mut self) {
+        // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
+        if self.engine.has_worked() {
+            self.backoff.renew();
+        }
+        self.sleepers.wake();
     }
 
     /// Where ranks share cores and a yield does not hand the core on, a rank that polls takes time from those with data to move.
     #[inline]
     fn may_nap(&mut self) -> bool {
-        self.engine.fabric().has_poll_group() && self.parked.is_empty() && self.engine.is_transposing()
+        self.engine.fabric().has_poll_group() && self.backoff.may_nap() && self.engine.is_transposing()
     }
 
     /// Sleeps by the clock, holding the lock. Being woken for each frame and counter would cost more than handling it.
@@ -168,57 +171,6 @@ impl State {
             && !self.engine.expects_network()
     }
 
-    /// Sleeps for a moment, holding the lock.
-    fn short_sleep(&mut self, lock: &Lock<Self>) {
-        self.engine.fabric().stand_down();
-        if self.engine.expects_network() {
-            self.sleep_on_sockets(lock);
-        } else {
-            self.sleep_on_futex(lock);
-        }
-        self.engine.fabric().withdraw_sleep();
-        // A caller that takes short sleeps makes too few passes to put the alarm off by counting them.
-        if self.alarm.is_near(Instant::now()) {
-            self.round_if_due();
-        }
-    }
-
-    /// Until a neighbour does something that this process waits for, or another thread wants the lock.
-    fn sleep_on_futex(&mut self, lock: &Lock<Self>) {
-        let lying_down = self.futex.lie_down();
-        let is_idle = self.settle(Sources::Node);
-        if is_idle
-            && !lock.is_wanted()
-            && !lock.is_summoned()
-            && !self.futex.short_sleep(lying_down, self.alarm.turn.after(SHORT_SLEEP_TIME))
-        {
-            self.engine.fabric().stand_guard(true);
-            self.backoff.exhaust();
-            self.round_if_due();
-        }
-        self.futex.get_up();
-    }
-
-    /// Until a neighbour or another node has something for this process, or another thread wants the lock.
-    fn sleep_on_sockets(&mut self, lock: &Lock<Self>) {
-        if self.settle(Sources::Network) && !lock.is_wanted() && !lock.is_summoned() {
-            self.engine.fabric().await_work(self.alarm.turn.after(LOOK_INTERVAL));
-            self.backoff.tire(self.engine.has_large_call());
-            self.round_if_due();
-        }
-    }
-
-    /// Asks to be woken. Returns false if there turns out to be work.
-    fn settle(&mut self, sources: Sources) -> bool {
-        let mut announced = None;
-        while !announce_sleep(&mut self.engine, &mut announced) {
-            if self.engine.progress(sources) {
-                return false;
-            }
-        }
-        true
-    }
-
     pub fn round_if_due(&mut self) {
         let now = Instant::now();
         if now >= self.next_round {
@@ -232,8 +184,13 @@ impl State {
         self.next_round = self.alarm.housekeeping_timer.next_beat(now);
         self.undriven_since = None;
         self.expect_tick(now);
-        self.engine.fabric().tick_early(EARLY_TICK_TIME);
+        self.engine.fabric().tick_early(EARLY_TICK_TIME + self.alarm.queueing_time);
         let has_moved = self.engine.poll(Sources::All);
+        if has_moved {
+            self.note_movement();
+        } else {
+            self.sleepers.wake_watcher();
+        }
         self.run_timers(has_moved, now);
         self.alarm.put_off(now);
     }
@@ -251,15 +208,15 @@ impl State {
         if has_moved || self.is_tick_due(now) || self.queues.has_timeouts() != self.engine.config().timeouts {
             self.tick(now);
         }
-        self.answer_questions();
+        self.answer_questions(!self.sleepers.is_empty());
     }
 
+    /// Leaves a question for the place of a call to a thread that is in one, if it `has_sleeper`.
     #[inline]
-    pub fn answer_questions(&mut self) {
-        if let Some(question) = answer_questions(&mut self.engine, &mut self.queues, !self.parked.is_empty())
-        {
+    pub fn answer_questions(&mut self, has_sleeper: bool) {
+        if let Some(question) = answer_questions(&mut self.engine, &mut self.queues, has_sleeper) {
             self.sleepers_question = Some(question.into());
-            self.unpark_all();
+            self.sleepers.wake();
         }
     }
 
@@ -268,7 +225,7 @@ impl State {
     pub fn leave(mut state: BiasedGuard<'_, Self>) {
         state.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
-        state.wake_parked();
+        state.sleepers.wake();
         if state.idle_memory.needs_caller(&state.engine) {
             state.housekeeping(|state| state.idle_memory.free(&mut state.engine));
         }
@@ -278,7 +235,7 @@ impl State {
                 drop(state);
                 exit::watch_this_thread();
             }
-        } else if state.is_dozing | state.alarm.has_work_out() {
+        } else if state.is_dozing | state.alarm.has_work_out() | state.alarm.is_far() {
             state.housekeeping(Self::leave_nothing_pending);
         }
     }
@@ -308,19 +265,13 @@ impl State {
     fn leave_nothing_pending(&mut self) {
         let now = Instant::now();
         if self.alarm.has_work_out() {
-            self.alarm.take_back(now, self.parked.is_empty());
+            self.alarm.take_back(now, self.sleepers.is_empty());
         }
+        self.alarm.bring_near(now);
         // The caller may have started a timer, as a revocation does.
         if self.is_dozing {
             self.expect_tick(now);
             self.alarm.put_off(now);
-        }
-    }
-
-    /// For a caller that is about to sleep. Its call may have begun since the last tick found nothing to watch.
-    pub fn keep_timers_running(&mut self) {
-        if self.is_dozing {
-            self.expect_tick(Instant::now());
         }
     }
 
@@ -355,21 +306,7 @@ impl State {
             notice(&self.engine);
         }
         if self.engine.take_news() || self.is_dismissed {
-            self.wake_parked();
-        }
-    }
-
-    #[inline(always)]
-    pub fn wake_parked(&mut self) {
-        if !self.parked.is_empty() {
-            self.unpark_all();
-        }
-    }
-
-    #[cold]
-    fn unpark_all(&mut self) {
-        for news in self.parked.drain(..) {
-            news.get_or_init(|| ());
+            self.sleepers.wake();
         }
     }
 

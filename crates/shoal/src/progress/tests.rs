@@ -91,7 +91,7 @@ fn until(runtime: &Runtime, holds: impl Fn(&State) -> bool) {
 }
 
 fn until_asleep(runtime: &Runtime) {
-    until(runtime, |state| !state.parked.is_empty());
+    until(runtime, |state| !state.sleepers.is_empty());
 }
 
 #[test]

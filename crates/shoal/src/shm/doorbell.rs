@@ -9,6 +9,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixDatagram;
+use std::sync::OnceLock;
 
 use rustix::io::Errno;
 use rustix::net::{self, SendFlags, SocketAddrUnix};
@@ -22,22 +23,30 @@ pub struct Doorbell {
     socket: Checked<UnixDatagram>,
     secret: Secret,
     node: usize,
+    /// The names and tags of those that have been rung, which take far longer to work out than to ring.
+    known: Vec<OnceLock<[MacTag; 2]>>,
     own: (SocketAddrUnix, MacTag),
 }
 
 impl Doorbell {
-    pub fn new(secret: Secret, node: usize, me: Local) -> io::Result<Self> {
+    pub fn new(secret: Secret, node: usize, me: Local, locals: usize) -> io::Result<Self> {
         let (socket, [name, tag]) = (UnixDatagram::unbound()?, name_and_tag(&secret, node, me));
         private_socket::bind(&socket, &name, &tag)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Checked::new(socket), secret, node, own: (private_socket::address(&name), tag) })
+        Ok(Self {
+            socket: Checked::new(socket),
+            secret,
+            node,
+            known: vec![OnceLock::new(); locals],
+            own: (private_socket::address(&name), tag),
+        })
     }
 
     /// Makes the doorbell of `sleeper` readable, if that process still exists.
     #[cold]
     pub fn ring(&self, sleeper: Local) {
-        let [name, tag] = name_and_tag(&self.secret, self.node, sleeper);
-        self.ring_at(&private_socket::address(&name), &tag);
+        let [name, tag] = self.known[sleeper].get_or_init(|| name_and_tag(&self.secret, self.node, sleeper));
+        self.ring_at(&private_socket::address(name), tag);
     }
 
     /// Rings this very doorbell. It does not allocate, since a signal handler may be the caller.
@@ -78,7 +87,7 @@ mod tests {
     #[test]
     fn nothing_from_a_stranger_who_knows_the_name_is_queued() {
         let secret = Secret::random().unwrap();
-        let doorbell = Doorbell::new(secret.clone(), 0, 0).unwrap();
+        let doorbell = Doorbell::new(secret.clone(), 0, 0, 1).unwrap();
         let name = net::getsockname(&doorbell).unwrap();
         // The last is what it would learn by taking the name of a dead neighbour.
         for bytes in [&[][..], b"x", &[0; 16], &name_and_tag(&secret, 0, 1)[1]] {

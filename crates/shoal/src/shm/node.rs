@@ -96,7 +96,7 @@ impl Node {
         let node_memory = NodeMemory::open(file, residents.len())?;
         let pids = residents.iter().map(|&process| directory.pid(process)).collect();
         Ok(Self {
-            doorbell: Arc::new(Doorbell::new(secret, node, me)?),
+            doorbell: Arc::new(Doorbell::new(secret, node, me, residents.len())?),
             poll_group: PollGroup::new(me, 1),
             shared_core: None,
             single_copy: SingleCopy::new(&node_memory, me, pids, single_copy)?,
@@ -381,12 +381,10 @@ impl Node {
         wake::set_thresholds(&self.node_memory, self.me, thresholds);
     }
 
-    /// What ends a sleep that this process has announced, from another of its threads.
+    /// What ends this process's sleep or its next one, from another of its threads or from a signal handler.
     pub fn waker(&self) -> impl Fn() + Send + Sync + use<> {
         let (node_memory, doorbell, me) = (self.node_memory.clone(), self.doorbell.clone(), self.me);
-        move || {
-            futex::nudge(&node_memory, [me], |_| wake::receivers(&node_memory, [me], |_| doorbell.ring_own()))
-        }
+        move || futex::nudge(&node_memory, [me], |_| doorbell.ring_own())
     }
 
     pub fn withdraw_sleep(&self) {

@@ -274,13 +274,13 @@ fn a_signal_of_a_large_call_wakes_only_those_whom_it_lets_go_on() {
 }
 
 #[test]
-fn another_thread_ends_a_sleep_on_the_doorbell_and_rings_nobody_who_is_awake() {
+fn another_thread_ends_a_sleep_on_the_doorbell_even_if_a_ring_has_been_taken() {
     let ([sleeper], _) = node(1);
-    sleeper.waker()();
-    assert!(!is_rung(sleeper.doorbell(), 0));
     sleeper.announce_sleep(&[]);
-    sleeper.waker()();
-    assert!(is_rung(sleeper.doorbell(), 0));
+    for _ in 0..2 {
+        sleeper.waker()();
+        assert!(is_rung(sleeper.doorbell(), 0));
+    }
 }
 
 /// Waking all who wait for the reader took a flooded one 300 us for each message.
