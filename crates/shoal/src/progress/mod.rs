@@ -343,7 +343,7 @@ impl Runtime {
             }
             if respite == Respite::Sleep && !state.is_stopped {
                 // That may end the wait, so it looks once more.
-                state.tick(Instant::now());
+                state.tick_before_sleep();
                 is_tired = true;
                 continue;
             }

@@ -60,6 +60,8 @@ pub struct State {
     pub(super) on_tick: Option<Notice>,
     /// No tick is due soon enough for a timer that a caller starts.
     pub(super) is_dozing: bool,
+    /// There may be work that the last tick knew nothing of.
+    is_tick_stale: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
     /// housekeeping too.
     passes: u32,
@@ -89,6 +91,7 @@ impl State {
             next_doubtful_wait: Timespec::default(),
             on_tick: None,
             is_dozing: true,
+            is_tick_stale: false,
             passes: 0,
             short_calls: ShortCalls::default(),
             idle_memory: IdleMemory::default(),
@@ -144,6 +147,7 @@ impl State {
         if self.engine.has_worked() {
             self.backoff.renew();
         }
+        self.is_tick_stale = true;
         self.sleepers.wake();
     }
 
@@ -275,6 +279,14 @@ impl State {
         }
     }
 
+    /// For a caller that is about to sleep until the next tick. A needless one could wake other sleepers, and they this one.
+    pub fn tick_before_sleep(&mut self) {
+        let now = Instant::now();
+        if self.is_dozing || self.is_tick_stale || self.is_tick_due(now) {
+            self.tick(now);
+        }
+    }
+
     pub fn is_tick_due(&self, now: Instant) -> bool {
         self.next_tick.is_some_and(|due| due <= now)
     }
@@ -285,7 +297,7 @@ impl State {
         let delay = self.engine.tick();
         let memory_deadline = self.idle_memory.tick(&mut self.engine, now);
         self.next_tick = delay.map(|delay| now + delay).into_iter().chain(memory_deadline).min();
-        self.is_dozing = delay.is_none();
+        (self.is_dozing, self.is_tick_stale) = (delay.is_none(), false);
         while let Some(async_event) = self.engine.next_async_event() {
             match async_event {
                 AsyncEvent::Warning(text) => warnings::warn(text),
@@ -314,7 +326,7 @@ impl State {
     #[inline]
     fn expect_tick(&mut self, now: Instant) {
         let latest = now + TICK_INTERVAL;
-        self.is_dozing = false;
+        (self.is_dozing, self.is_tick_stale) = (false, true);
         self.next_tick = Some(self.next_tick.map_or(latest, |due| due.min(latest)));
     }
 }
