@@ -15,4 +15,5 @@ mod long {
     mod requests_at_exit;
     mod threads_and_forks;
     mod unusual_routes;
+    mod waiting;
 }

@@ -135,8 +135,7 @@ impl Runtime {
         if is_on_futex {
             timeout = timeout.min(SHORT_SLEEP_TIME + state.alarm.queueing_time);
         }
-        let watch = Some(state.alarm.outlast_sleep(now, timeout));
-        state.sleepers.watch = watch;
+        let watch = state.begin_watch(now, timeout);
         drop(state);
 
         let waking = match lying_down {
@@ -177,6 +176,12 @@ impl Runtime {
 }
 
 impl State {
+    /// Lists the caller as the watcher, for a sleep of at most `timeout`.
+    pub(super) fn begin_watch(&mut self, now: Instant, timeout: Duration) -> Option<Instant> {
+        self.sleepers.watch = Some(self.alarm.outlast_sleep(now, timeout));
+        self.sleepers.watch
+    }
+
     /// Asks to be woken. Returns false if there turns out to be work.
     fn settle(&mut self) -> bool {
         let mut announced = None;

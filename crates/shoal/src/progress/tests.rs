@@ -172,10 +172,51 @@ fn a_sleeping_thread_is_woken_when_another_completes_its_request() {
     });
 }
 
+/// As if a signal handler had taken it away in its sleep.
+#[test]
+fn a_watcher_that_does_not_come_back_is_stood_in_for() {
+    for [sender, receiver] in LAYOUTS.map(|nodes| start(nodes, false)) {
+        let (from, to) = (Region::zeroed(LARGE_BYTES), Region::zeroed(LARGE_BYTES));
+        let mut state = receiver.lock.enter();
+        receive(&mut state.engine, 0, &to);
+        receiver.futex.lie_down();
+        state.begin_watch(Instant::now(), Duration::ZERO);
+        drop(state);
+        thread::scope(|scope| {
+            scope.spawn(|| complete(&receiver, barrier));
+            complete(&sender, |engine| send(engine, 1, 0, &from));
+            complete(&sender, barrier);
+        });
+    }
+}
+
+/// Has every fruitless pass lead to a sleep.
+fn join_throng(runtime: &Runtime) {
+    runtime.lock.enter().backoff.set_surroundings(Surroundings {
+        can_be_woken: true,
+        polls_in_kernel: true,
+        hop: Duration::ZERO,
+        crowding: limits::THRONG_RANKS,
+        locals: 2,
+        cores: 1,
+        quota_cores: None,
+    });
+}
+
 #[test]
 fn threads_that_wait_let_each_other_in() {
+    relay_among_threads(|_| ());
+}
+
+#[test]
+fn threads_that_sleep_at_once_wake_each_other() {
+    relay_among_threads(join_throng);
+}
+
+fn relay_among_threads(prepare: fn(&Runtime)) {
     const THREADS: Tag = 4;
     for runtimes in LAYOUTS.map(|nodes| start(nodes, true)) {
+        runtimes.iter().for_each(prepare);
         let relay = |rank: usize, tag: Tag| {
             let word = Region::zeroed(8);
             for turn in 0..200 {
