@@ -32,7 +32,7 @@ One build with switches, one run each, in two sets. Runs of one setting differ b
 
 The longer pause alone was our first guess, and lost: in case 2 nobody drives the engine for the length of it. Sixteen times every time gained as much as the best, but would put a timer off by 640 ms of the ten seconds.
 
-**Chosen:** [a turn](../crates/shoal/src/progress/turn.rs) of 1 ms for each rank on the core, from 16 ranks and up to 64, is added to the times. With fewer ranks, or hops under 300 us, nothing changes.
+**Chosen:** a turn ([since replaced](one-sleeper.md)) of 1 ms for each rank on the core, from 16 ranks and up to 64, is added to the times. With fewer ranks, or hops under 300 us, nothing changes.
 
 | Three runs each, in turn | 20 steps before, s | Now | A leg before, s | Now |
 |---|---|---|---|---|

@@ -39,7 +39,7 @@ pub const SHARED_CORE_ONE_IN: u32 = 4;
 /// hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
-/// How long a waiter sleeps on its futex, deaf to other nodes, beyond the time for which it may queue for its core.
+/// How long a waiter sleeps on its futex, deaf to other nodes. In a throng that is up to three turns of its core longer.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
 /// How long a caller yields on the short path before it leaves that, and how long in a poll group.

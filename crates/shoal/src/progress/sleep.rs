@@ -127,13 +127,14 @@ impl Runtime {
         let is_on_futex = !state.backoff.is_exhausted() && !state.engine.expects_network();
         let lying_down = is_on_futex.then(|| self.futex.lie_down());
         if !state.settle() || self.lock.is_summoned() {
-            self.get_up(&mut state);
+            self.get_up(&mut state, is_on_futex);
             return state;
         }
         let now = Instant::now();
         let mut timeout = state.time_to_timers(now);
         if is_on_futex {
-            timeout = timeout.min(SHORT_SLEEP_TIME + state.alarm.queueing_time);
+            // The service thread wakes it for connections and views. Frames that nobody waits for lie unread this long.
+            timeout = timeout.clamp(SHORT_SLEEP_TIME, SHORT_SLEEP_TIME + 3 * state.alarm.queueing_time);
         }
         let watch = state.begin_watch(now, timeout);
         drop(state);
@@ -147,7 +148,7 @@ impl Runtime {
         state.end_standstill();
         if state.sleepers.watch == watch {
             state.sleepers.watch = None;
-            self.get_up(&mut state);
+            self.get_up(&mut state, is_on_futex);
             if waking.by_doorbell {
                 self.descriptors.doorbell.answer();
             }
@@ -160,17 +161,19 @@ impl Runtime {
             state.engine.fabric().stand_guard(true);
             state.backoff.exhaust();
         }
-        state.answer_questions(true);
         // Otherwise its next pass finds all that there is.
         if waking.by_clock || waking.by_view || waking.by_sockets && !state.engine.needs_network() {
+            state.answer_questions(true);
             state.round(Instant::now());
         }
         state
     }
 
     /// Saves others the trouble of waking this process.
-    fn get_up(&self, state: &mut State) {
-        self.futex.get_up();
+    fn get_up(&self, state: &mut State, is_on_futex: bool) {
+        if is_on_futex {
+            self.futex.get_up();
+        }
         state.engine.fabric().withdraw_sleep();
     }
 }
@@ -197,7 +200,7 @@ impl State {
     /// How long it is until something is due that no descriptor announces.
     fn time_to_timers(&mut self, now: Instant) -> Duration {
         // It is likely to be woken for work before then, and runs a tick that is due whenever it goes back to sleep.
-        let grace = self.alarm.queueing_time;
+        let grace = 2 * self.alarm.queueing_time;
         let tick = self.next_tick.map_or(LONGEST_SLEEP, |due| due.saturating_duration_since(now) + grace);
         // The wait may have begun a timer since that tick.
         let tick = if self.is_dozing && self.engine.is_busy() { TICK_INTERVAL } else { tick };

@@ -147,7 +147,6 @@ impl State {
         if self.engine.has_worked() {
             self.backoff.renew();
         }
-        self.is_tick_stale = true;
         self.sleepers.wake();
     }
 

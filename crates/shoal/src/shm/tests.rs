@@ -306,7 +306,8 @@ fn room_in_a_ring_wakes_only_those_who_found_it_full() {
 #[test]
 fn one_process_wakes_more_sleepers_than_a_socket_can_have_rings_in_flight() {
     let secret = Secret::random().unwrap();
-    let doorbells: Vec<_> = (0..320).map(|local| Doorbell::new(secret.clone(), 0, local).unwrap()).collect();
+    let doorbells: Vec<_> =
+        (0..320).map(|local| Doorbell::new(secret.clone(), 0, local, 320).unwrap()).collect();
     (1..doorbells.len()).for_each(|sleeper| doorbells[0].ring(sleeper));
     assert!(doorbells[1..].iter().all(|doorbell| is_rung(doorbell, 0)));
 }
