@@ -50,7 +50,7 @@ static long service_thread_sleeps(void) {
 /* Timers ring by the clock, so a budget allows this much for each second that a loaded machine takes. */
 enum { TIMER_WAKE_UPS = 40 };
 
-/* A step has two waits, and in each the last rank arrives late. */
+/* A step computes and has two waits. The last rank arrives late. */
 static void steps_in_a_throng(void) {
     enum { STEPS = 40 };
     double counts[2] = {0}, start = 0;
@@ -58,6 +58,7 @@ static void steps_in_a_throng(void) {
         if (step == 0)
             counts[0] = -own_switches(), counts[1] = -service_thread_sleeps(), start = MPI_Wtime();
         int mine = step + rank, least, heard, across = (rank + size / 2) % size;
+        for (double end = processor_seconds() + 200e-6; processor_seconds() < end;) {}
         if (rank == size - 1)
             usleep(15000);
         MPI_Allreduce(&mine, &least, 1, MPI_INT, MPI_MIN, WORLD);

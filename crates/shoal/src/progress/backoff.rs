@@ -3,9 +3,11 @@
 //! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Start-up says whether a
 //! process [may have one](Surroundings), but other jobs may be on the same cores. So it also counts how many of its
 //! yields really gave the core away, and for how long. On a core of its own it stays awake through any wait of a step.
-//! On a shared one it sleeps sooner, almost at once where hops are long, and at once in a [throng](THRONG_RANKS).
+//! On a shared one it sleeps sooner, and almost at once where hops are long. In a [throng](THRONG_RANKS) it sleeps at once,
+//! unless hops are short and the program does nothing but communicate.
 
 use std::hint;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal_os::process::preemptions;
@@ -14,7 +16,7 @@ use shoal_wire::Sources;
 use super::home::Home;
 use super::limits::{
     LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, OWN_CORE_YIELD_TIME, ROOMY_HOP, SAMPLE_YIELDS,
-    SHARED_CORE_ONE_IN, SPIN_PASSES, THRONG_RANKS, WAKEFUL_TIME, YIELD_TIME,
+    SHARED_CORE_ONE_IN, SLEEPS_AFTER_WORK, SPIN_PASSES, THRONG_RANKS, WAKEFUL_TIME, WORK_TIME, YIELD_TIME,
 };
 
 /// What start-up knows of a process's place.
@@ -61,6 +63,9 @@ pub struct Backoff {
     has_cheap_polls: bool,
     may_own_core: bool,
     is_in_throng: bool,
+    /// In a throng: when it last came back from a yield or a sleep, and how many more times it sleeps without yielding.
+    resumed_at: Option<Instant>,
+    prompt_sleeps: u32,
     pub is_idle_spare: bool,
     home: Option<Home>,
     is_crowded: bool,
@@ -109,8 +114,33 @@ impl Backoff {
 
     /// Whether it is time to sleep, even with no poller.
     #[inline]
-    pub fn is_drowsy(&self) -> bool {
-        self.is_drowsy || self.is_exhausted || self.is_in_throng
+    pub fn is_drowsy(&mut self) -> bool {
+        self.is_drowsy
+            || self.is_exhausted
+            || self.is_in_throng && (self.has_long_hops || self.has_lately_worked(Instant::now()))
+    }
+
+    /// If so, the rest of its throng are taken to have work too.
+    fn has_lately_worked(&mut self, now: Instant) -> bool {
+        if self.resumed_at.replace(now).is_some_and(|since| now - since >= WORK_TIME) {
+            self.prompt_sleeps = SLEEPS_AFTER_WORK;
+        }
+        self.prompt_sleeps > 0
+    }
+
+    #[inline]
+    pub fn yield_core(&mut self) {
+        thread::yield_now();
+        self.resume();
+    }
+
+    /// The waiter has its core back.
+    #[inline]
+    pub fn resume(&mut self) {
+        if self.is_in_throng {
+            (self.resumed_at, self.prompt_sleeps) =
+                (Some(Instant::now()), self.prompt_sleeps.saturating_sub(1));
+        }
     }
 
     /// Whether it has been yielding for `time`, or is drowsy.
@@ -266,13 +296,15 @@ mod tests {
     }
 
     #[test]
-    fn among_dozens_to_a_core_a_waiter_sleeps_without_polling_whatever_the_hop() {
-        for surroundings in [ROOMY, NEAR] {
-            let mut backoff = Backoff::default();
-            backoff.set_surroundings(Surroundings { crowding: 64, ..surroundings });
-            backoff.renew();
-            assert!(backoff.is_drowsy());
-        }
+    fn among_dozens_to_a_core_only_those_that_do_nothing_but_talk_over_short_hops_yield() {
+        let (mut backoff, start) = (Backoff::default(), Instant::now());
+        backoff.set_surroundings(Surroundings { crowding: 64, ..NEAR });
+        assert!((0..100).all(|look| !backoff.has_lately_worked(start + look * WORK_TIME / 2)));
+        assert!(backoff.has_lately_worked(start + 51 * WORK_TIME));
+        (0..SLEEPS_AFTER_WORK).for_each(|_| backoff.resume());
+        assert!(!backoff.has_lately_worked(backoff.resumed_at.unwrap()));
+        backoff.set_surroundings(Surroundings { crowding: 64, ..ROOMY });
+        assert!(backoff.is_drowsy());
     }
 
     /// Otherwise it is preempted inside the lock, and its service thread cannot drive the engine.

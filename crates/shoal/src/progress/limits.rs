@@ -81,9 +81,14 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// From so many ranks to a core they are a *throng*. A yield then costs as much as a sleep, since the caches are cold, and keeps
-/// a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
+/// From so many ranks to a core they are a *throng*. A wait among those that compute lasts for dozens of yields, each of which
+/// finds the caches cold and keeps a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
 pub const THRONG_RANKS: usize = 16;
+
+/// A rank of a throng that has run for so long without a wait sleeps at once so many times. Where none has work, a wait is over
+/// after a few yields, and waking cores that have halted would take ten times as long.
+pub const WORK_TIME: Duration = Duration::from_micros(100);
+pub const SLEEPS_AFTER_WORK: u32 = 16;
 
 /// What each rank of a throng adds to the wait for its core, and the most that the timers allow for.
 pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);

@@ -348,7 +348,7 @@ impl Runtime {
                 continue;
             }
             if respite != Respite::None {
-                thread::yield_now();
+                state.backoff.yield_core();
             }
             if self.lock.is_wanted() {
                 state = self.lock.make_way(state);

@@ -4,7 +4,6 @@
 //! thread wants anything. It does the housekeeping on a slow beat, which is enough for a process with nothing pending.
 
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::thread;
 
 use rustix::thread::sched_getcpu;
 use rustix::time::{ClockId, clock_gettime};
@@ -85,6 +84,7 @@ impl ShortWait<'_> {
                     Rest::Polling => {}
                     Rest::Woken => {
                         self.sleeps += 1;
+                        self.backoff.resume();
                         return Continue(None);
                     }
                     Rest::TimedOut => {
@@ -100,7 +100,7 @@ impl ShortWait<'_> {
         }
         let awaits_hop = self.spans_nodes && awaited != Awaited::Counters;
         if awaits_hop && self.backoff.invites_helpers() || self.backoff.rest(Sources::Node, true) {
-            thread::yield_now();
+            self.backoff.yield_core();
         }
         self.looks += 1;
         match awaited {

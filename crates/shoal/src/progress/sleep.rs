@@ -101,6 +101,7 @@ impl Runtime {
     pub(super) fn sleep<'a>(&'a self, mut state: BiasedGuard<'a, State>) -> BiasedGuard<'a, State> {
         state.engine.fabric().stand_down();
         state = if state.sleepers.watch.is_some() { self.park(state) } else { self.keep_watch(state) };
+        state.backoff.resume();
         if let Some(question) = state.sleepers_question.take() {
             // This takes the loader's lock, whose holder may want the engine's.
             State::leave(state);

@@ -195,7 +195,7 @@ fn join_throng(runtime: &Runtime) {
     runtime.lock.enter().backoff.set_surroundings(Surroundings {
         can_be_woken: true,
         polls_in_kernel: true,
-        hop: Duration::ZERO,
+        hop: limits::LONG_HOP,
         crowding: limits::THRONG_RANKS,
         locals: 2,
         cores: 1,
