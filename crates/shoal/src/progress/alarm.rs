@@ -277,6 +277,15 @@ mod tests {
     }
 
     #[test]
+    fn a_few_ranks_to_a_core_stretch_nothing_and_thousands_little_of_the_ten_seconds() {
+        let mut alarm = Alarm::new().unwrap();
+        alarm.set_crowding(15);
+        assert_eq!(alarm.last_look_time(), LAST_LOOK_TIME);
+        alarm.set_crowding(usize::MAX);
+        assert!(alarm.last_look_time() < Duration::from_millis(300));
+    }
+
+    #[test]
     fn queueing_for_a_crowded_core_wakes_nobody_and_long_computing_still_does() {
         let ms = Duration::from_millis;
         assert_eq!(steps_with_a_ring_among(32, ms(12), ms(12)), 0);
