@@ -117,6 +117,23 @@ const OVERLAPPED_MISSES: usize = 5;
 /// What a core spends on changing from one yielding process to the next.
 const SWITCH_NS: usize = 2_000;
 
+/// From so many ranks to a core on, credit waits far longer for cores than for the network.
+const QUEUEING_RANKS: usize = 16;
+
+/// What each rank adds to the time in which credit should come back, where ranks queue for cores. See journal/credit-in-turns.md.
+const RANK_CREDIT_NS: usize = 300_000;
+
+/// There, a slab has this much for each rank of its node, since it costs several wake-ups whatever its size.
+const RANK_SLAB_BYTES: usize = 6 << 10;
+const QUEUED_SLAB_BYTES: [usize; 2] = [48 << 10, 384 << 10];
+
+/// There, so many ranks for each core share a node's slabs. With more, each finds its caches cold, and has sockets to watch
+/// in every step.
+const QUEUED_CORE_LEADERS: usize = 4;
+
+/// The most peers for each of those ranks, which needs two connections to each.
+const QUEUED_LEADER_PEERS: usize = 64;
+
 /// What a read of another process's memory costs before its first byte.
 const FETCH_NS: usize = 1_500;
 
@@ -183,6 +200,29 @@ impl Machine {
     pub fn widening(&self, absence_ns: usize) -> usize {
         let window_ns = self.link_ns(self.window_bytes()).max(1);
         (4 * absence_ns / window_ns).saturating_sub(2)
+    }
+
+    /// Whether ranks queue for their cores. An all-to-all then goes by nothing that start-up has read of the link.
+    pub fn has_core_queues(&self) -> bool {
+        self.crowding >= QUEUEING_RANKS
+    }
+
+    /// How long credit should take to come back where ranks queue for their cores: about a turn of them all, if each
+    /// has little to do.
+    pub fn credit_ns(&self) -> usize {
+        2 * self.hop_ns + self.crowding * RANK_CREDIT_NS
+    }
+
+    /// The size of an all-to-all's slabs there, among nodes of `locals` ranks.
+    pub(crate) fn queued_slab_bytes(locals: usize) -> usize {
+        (locals * RANK_SLAB_BYTES).clamp(QUEUED_SLAB_BYTES[0], QUEUED_SLAB_BYTES[1])
+    }
+
+    /// How many of a node's `locals` ranks carry those slabs to so many `peers`.
+    pub(crate) fn queued_leaders(&self, locals: usize, peers: usize) -> usize {
+        (QUEUED_CORE_LEADERS * locals.div_ceil(self.crowding))
+            .max(peers.div_ceil(QUEUED_LEADER_PEERS))
+            .min(locals)
     }
 
     /// The size of one message of a long stream.

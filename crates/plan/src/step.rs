@@ -98,6 +98,9 @@ pub enum Step {
     /// a rank that expects no other traffic passes it at once. So does one that computes for so long between its calls
     /// that the window has to grow by more than `widening` halves.
     Pace { local: usize, strand: usize, mark: usize, widening: usize },
+    /// Says that the node's stream has got this far, in thousandths of its narrowest window. The engine times it, to choose
+    /// among the windows. It does not wait.
+    Milestone { windows_per_mille: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: BufferOffset, bytes: usize },
     /// In a strand that [sends in place](Strand::sending_in_place): frees the sources of all its sends but the last `kept`. It does

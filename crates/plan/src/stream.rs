@@ -34,6 +34,14 @@ pub(crate) const WIDEST_WINDOWS: usize = 8;
 /// opens last, so a sleeper that waits for it first is woken once.
 pub(crate) const WIDENINGS: [usize; 6] = [0, 1, 2, 3, 5, 8];
 
+/// The same where ranks [queue for their cores](crate::Machine::has_core_queues), and the narrowest is [`QUEUED_WINDOW_SLABS`].
+const QUEUED_WIDENINGS: [usize; 9] = [0, 1, 2, 4, 6, 10, 14, 22, 30];
+pub(crate) const QUEUED_WINDOW_SLABS: usize = 4;
+
+pub(crate) fn widenings(is_queueing: bool) -> &'static [usize] {
+    if is_queueing { &QUEUED_WIDENINGS } else { &WIDENINGS }
+}
+
 /// A window that has grown by `widening` halves.
 pub(crate) fn widened(window: usize, widening: usize) -> usize {
     window + window * widening / 2
@@ -88,11 +96,13 @@ pub(crate) struct Stream {
     /// Whether each pair of nodes [goes round](Self::rotating) all their ranks instead.
     rotates: bool,
     spares_first_ranks: bool,
-    /// In bands: the most leaders, which are a node's last ranks.
-    band_leaders: usize,
+    /// The most leaders, which are a node's last ranks.
+    most_leaders: usize,
     /// Whether [every rank](Self::carried_by_all) has a slab for every other node.
     is_carried_by_all: bool,
     posts_ahead: bool,
+    /// Whether its ranks [queue for their cores](Self::queueing).
+    is_queueing: bool,
     /// A slab [is the credit](Self::credited_by_data) for the one that goes the other way so many rounds later.
     credit_rounds: Option<usize>,
     hold: Hold,
@@ -140,9 +150,10 @@ impl Stream {
             widest_slabs: windows * window_slabs,
             spread: leaders(builder.layout.most_locals(), sources).div_ceil(sources),
             spares_first_ranks: false,
-            band_leaders: usize::MAX,
+            most_leaders: usize::MAX,
             is_carried_by_all: false,
             posts_ahead: false,
+            is_queueing: false,
             credit_rounds: None,
             rotates: false,
             hold: Hold::default(),
@@ -164,8 +175,8 @@ impl Stream {
         let width = |spread: usize| (free / spread / 2 * 2).max(2);
         let spread = BAND_SPREADS.into_iter().min_by_key(|&spread| free.abs_diff(spread * width(spread)));
         let spread = spread.expect("there are some");
-        let (bands, band_leaders) = (self.bands.narrowed(width(spread)), spread * width(spread));
-        Self { bands, spread, band_leaders, ..self.sparing_leaders_of_small_calls() }
+        let (bands, most_leaders) = (self.bands.narrowed(width(spread)), spread * width(spread));
+        Self { bands, spread, most_leaders, ..self.sparing_leaders_of_small_calls() }
     }
 
     /// Keeps the first ranks of a large node off the sockets. They lead small calls, each hop of which would otherwise
@@ -197,11 +208,21 @@ impl Stream {
         Self { posts_ahead: true, ..self }
     }
 
+    /// For a stream that [posts ahead](Self::posting_ahead) into a ring of `depth`, among ranks that queue for their cores. The
+    /// engine finds the window by [timing](Step::Milestone) the stream, and a leader waits first for what comes last, so that it
+    /// is woken once. So many `leaders` share the slabs.
+    pub fn queueing(self, depth: usize, leaders: usize) -> Self {
+        let spread = leaders.div_ceil(self.peers().max(1));
+        Self { is_queueing: true, widest_slabs: depth, most_leaders: leaders, spread, ..self }
+    }
+
     /// For a stream that [posts ahead](Self::posting_ahead) between all pairs of nodes, into a ring of `depth`. If half of that holds
     /// a few rounds, a node sends a slab only once it has room for the one that comes back so many rounds later. The slab is then
     /// that one's grant. Both take the same connection, so it is the acknowledgement too.
     pub fn credited_by_data(self, depth: usize) -> Self {
-        let rounds = self.widest_slabs.min(depth / 2) / self.bands.widest();
+        // Where ranks queue, a quarter of the ring waits to be unpacked.
+        let rounds =
+            self.widest_slabs.min(depth / if self.is_queueing { 3 } else { 2 }) / self.bands.widest();
         Self { credit_rounds: (rounds >= LEAST_CREDIT_ROUNDS).then_some(rounds), ..self }
     }
 
@@ -265,7 +286,7 @@ impl Stream {
 
     /// Keeps outgoing slabs in order, but for those of so many `writers`. Out of order, two nodes send to one at once.
     pub fn pace_behind(&self, slab: Slab, writers: usize) -> impl Iterator<Item = Step> {
-        WIDENINGS.into_iter().filter_map(move |widening| {
+        WIDENINGS.into_iter().filter(|_| !self.is_queueing).filter_map(move |widening| {
             // Among few nodes a burst goes round all the peers, so its order hardly matters.
             let burst_slabs =
                 self.credit_rounds.map_or(0, |_| widened(self.window_slabs, widening) - self.window_slabs);
@@ -290,7 +311,12 @@ impl Stream {
         let [send, receive, grant] = [Self::send as Write, Self::receive, Self::grant].map(|write| {
             let (stream, slab_source) = (self.clone(), slab_source.clone());
             let rounds = self.bands.count() * self.rounds;
-            Strand::repeat(rounds, move |round, steps| write(&stream, &*slab_source, round, steps))
+            Strand::repeat(rounds, move |round, steps| {
+                steps.extend(
+                    (stream.is_queueing && round == 0).then_some(Step::Milestone { windows_per_mille: 0 }),
+                );
+                write(&stream, &*slab_source, round, steps)
+            })
         });
         let send = self.hold.apply(send);
         [send, receive, if self.posts_ahead { grant.posting_for(self.first_strand + 1) } else { grant }]
@@ -299,7 +325,8 @@ impl Stream {
     fn send(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.outgoing(round).filter(|&slab| self.leads(slab)) {
             let (to, bytes) = (self.rank_on(slab.to, slab), slab_source.bytes(slab));
-            let from = slab_source.load(slab, steps);
+            let (start, from) = (steps.len(), slab_source.load(slab, steps));
+            let loading_steps = steps.len() - start;
             if bytes > 0 {
                 steps.extend(self.credited_by(slab_source, slab).map(|later| self.await_posted(later)));
                 if let Some(credit) = self.credit_for(slab_source, slab) {
@@ -313,6 +340,10 @@ impl Stream {
                 if self.credit_rounds.is_some() {
                     // All nodes keep step, so what has reached this one stands for what has reached the receiver.
                     self.keep_window(slab, steps);
+                }
+                if self.is_queueing {
+                    // Packing is far ahead of the credit.
+                    steps[start..].rotate_left(loading_steps);
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
@@ -351,6 +382,9 @@ impl Stream {
 
     fn grant(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && slab_source.bytes(slab) > 0) {
+            if self.is_queueing && self.credit_rounds.is_none() {
+                self.keep_window(slab, steps);
+            }
             if self.posts_ahead {
                 self.post(slab_source, slab, steps);
                 steps.push(Step::Signal { mark: slab.slab_index + 1 });
@@ -358,7 +392,7 @@ impl Stream {
             if slab.slab_index < self.window_slabs || self.credit_for(slab_source, slab).is_some() {
                 continue;
             }
-            if self.credit_rounds.is_none() {
+            if self.credit_rounds.is_none() && !self.is_queueing {
                 let oldest = self.incoming_before(slab, self.widest_slabs(slab_source.bytes(slab)));
                 steps.extend(oldest.map(|slab| self.await_received(slab)));
                 self.keep_window(slab, steps);
@@ -370,9 +404,12 @@ impl Stream {
 
     /// Holds a slab back until the incoming one that is a window before it has arrived.
     fn keep_window(&self, slab: Slab, steps: &mut Vec<Step>) {
-        for widening in WIDENINGS {
+        for &widening in widenings(self.is_queueing) {
             let oldest = self.incoming_before(slab, widened(self.window_slabs, widening));
             steps.extend(oldest.map(|slab| self.pace(slab, self.first_strand + 1, widening)));
+        }
+        if self.is_queueing {
+            steps.push(Step::Milestone { windows_per_mille: 1000 * slab.slab_index / self.window_slabs });
         }
     }
 
@@ -435,10 +472,11 @@ impl Stream {
             return self.turn(slab) % locals;
         }
         let spared = if self.spares_first_ranks { spared(locals) } else { 0 };
-        let spared = spared.max(locals.saturating_sub(self.band_leaders));
+        let spared = spared.max(locals.saturating_sub(self.most_leaders));
         let turn = if self.rotates { slab.round } else { slab.round % self.spread };
         let position = self.bands.position(slab.slab_index);
-        let is_mirrored = self.credit_rounds.is_some() && node == slab.to;
+        // Both ways then take one connection.
+        let is_mirrored = (self.credit_rounds.is_some() || self.is_queueing) && node == slab.to;
         let Position { place, .. } = if is_mirrored { self.bands.mirror(position) } else { position };
         spared + (place * self.spread + turn) % (locals - spared)
     }

@@ -21,7 +21,7 @@ use crate::base::Request;
 use crate::base::limits::{
     FETCHED_BYTES, FRAME_BYTES, POSTED_RECEIVE_BYTES, SLICE_BYTES, TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
 };
-use crate::pacing::Stage;
+use crate::pacing::{Milestone, Stage};
 use crate::worker::{
     BufferGuards, Excerpt, Lifetime, Operator, Payload, PeerTable, Reading, SingleCopyReader, Upcall,
     UserFunction, Worker,
@@ -304,6 +304,7 @@ impl<M: Clone> RunningPlan<M> {
                 awaiter,
                 held_sends: sends_in_place.then(VecDeque::new),
                 entered: 0,
+                milestone: None,
                 sends_zero_copy,
                 receives: Receives::default(),
                 reader: SingleCopyReader::default(),
@@ -510,6 +511,8 @@ pub(super) struct StrandState<M> {
     pub held_sends: Option<VecDeque<u64>>,
     /// If the strand sends in place: how many of the node's ranks have been seen in this call.
     entered: usize,
+    /// If the strand times a stream: where that was last.
+    milestone: Option<Milestone>,
     sends_zero_copy: bool,
     pub receives: Receives,
     reader: SingleCopyReader,
@@ -766,11 +769,22 @@ impl<M: Clone> StrandState<M> {
             }
             _ if IS_SHORT => unreachable!("a short plan has no other steps"),
             Step::Pace { local, strand, mark, widening } => {
-                let is_paced =
-                    widening >= worker.pacing.widening && !worker.requests.may_fill_link(spaces.request);
+                let may_fill_link = worker.requests.may_fill_link(spaces.request);
+                let is_paced = worker.pacing.keeps_window(
+                    &worker.config.machine,
+                    widening,
+                    self.milestone.is_some(),
+                    may_fill_link,
+                );
                 if is_paced && !self.has_reached(context, local, strand, mark)? {
                     return Ok(None);
                 }
+                0
+            }
+            Step::Milestone { windows_per_mille } => {
+                let next = Milestone { windows_per_mille, at_ns: worker.fabric.now().as_nanos() as u64 };
+                self.milestone =
+                    Some(worker.pacing.credit.time(&worker.config.machine, self.milestone, next));
                 0
             }
             Step::Expose { from, bytes } => {

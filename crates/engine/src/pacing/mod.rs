@@ -6,6 +6,7 @@
 //!
 //! None of this orders anything, and [`Engine::progress`](crate::Engine::progress) ignores it. So a wrong prediction costs only time.
 
+mod credit;
 mod ledger;
 mod limits;
 mod share;
@@ -16,6 +17,8 @@ use std::time::Duration;
 use shoal_plan::{Lane, Machine, Step};
 use shoal_wire::{Event, Fabric, Sources};
 
+use self::credit::Credit;
+pub(crate) use self::credit::Milestone;
 use self::ledger::Ledger;
 use self::limits::{
     BOOKED_PER_MILLE, COPY_PART_BYTES, CREDIT_ABSENCES, CREDIT_WRITES, HELD_SHIFT_PERCENT, LEAD_WRITES,
@@ -35,7 +38,8 @@ pub(crate) struct Pacing {
     pub background: Option<Request>,
     pub allowance: Allowance,
     /// How many half windows of credit are added to cover the time for which the program computes.
-    pub widening: usize,
+    widening: usize,
+    pub credit: Credit,
     ledger: Ledger,
     /// The size of the last large frame that was to be sent. The next read is taken to be as long.
     frame_bytes: usize,
@@ -284,6 +288,21 @@ impl Pacing {
         let core_ns = self.speed.time_ns(std::mem::take(&mut self.share.work_bytes));
         let link_ns = std::mem::take(&mut self.share.link_ns) * machine.node_ranks as u64;
         self.share.count(now_ns, core_ns.max(link_ns), is_in_turn);
+    }
+
+    /// Whether a [`Step::Pace`] holds, whose window has grown by `widening` halves.
+    #[inline]
+    pub fn keeps_window(
+        &self,
+        machine: &Machine,
+        widening: usize,
+        is_timed: bool,
+        may_fill_link: bool,
+    ) -> bool {
+        match is_timed {
+            true => widening >= self.credit.widening(machine, may_fill_link),
+            false => widening >= self.widening && !may_fill_link,
+        }
     }
 
     /// Counts bulk work, in a pass of any kind.

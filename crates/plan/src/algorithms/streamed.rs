@@ -28,9 +28,11 @@ use crate::limits::{
     DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES, ZERO_COPY_BYTES,
 };
 use crate::machine::side_by_side_ns;
-use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
+use crate::stream::{
+    self, QUEUED_WINDOW_SLABS, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream,
+};
 use crate::{
-    Algorithm, BufferOffset, Call, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand,
+    Algorithm, BufferOffset, Call, Candidate, Collective, Cost, Machine, Problem, Rank, Space, Step, Strand,
     single_copy, zero_copy,
 };
 
@@ -53,6 +55,9 @@ const UNPACKED_SLAB_BYTES: usize = 488 << 10;
 
 /// A rank unpacks several slabs at a time, until it has about this much to copy.
 const UNPACK_BATCH_BYTES: usize = 24 << 10;
+
+/// Where ranks queue for their cores, each packs and unpacks a ring in so many batches.
+const RING_BATCHES: usize = 4;
 
 /// What a core can count on having to itself.
 const CORE_CACHE_BYTES: usize = 1 << 20;
@@ -131,6 +136,8 @@ pub(super) struct Shape {
     /// Whether slabs are packed. If not, each is carried by its only sender.
     is_packed: bool,
     is_banded: bool,
+    /// Whether ranks queue for their cores, so that each wake-up is dear and each wait long.
+    is_queueing: bool,
     slab_bytes: usize,
     window_slabs: usize,
     /// The deepest that the outgoing and the incoming ring may be.
@@ -154,16 +161,22 @@ impl Shape {
         };
         let locals = layout.most_locals();
         let run_bytes = call.bytes * if addressed { locals } else { 1 };
-        let most_bytes =
-            PACKED_SLAB_BYTES.min(if addressed { machine.short_slab_bytes() } else { machine.slab_bytes() });
+        let is_queueing = addressed && machine.has_core_queues();
+        let most_bytes = match (is_queueing, addressed) {
+            (true, _) => Machine::queued_slab_bytes(locals),
+            (false, true) => PACKED_SLAB_BYTES.min(machine.short_slab_bytes()),
+            (false, false) => PACKED_SLAB_BYTES.min(machine.slab_bytes()),
+        };
         let is_one_piece = !addressed || layout.is_block();
         let is_packed = is_banded
             || locals > 1
                 && !(is_one_piece
-                    && run_bytes >= LEAST_UNPACKED_BYTES
+                    && run_bytes >= if is_queueing { most_bytes } else { LEAST_UNPACKED_BYTES }
                     && machine.has_fast_link()
                     && layout.nodes() <= DIRECT_PEERS);
-        let most_bytes = if is_banded {
+        let most_bytes = if is_queueing {
+            most_bytes
+        } else if is_banded {
             most_bytes.min(BANDED_SLAB_BYTES)
         } else if is_packed || !addressed || !machine.has_fast_link() {
             most_bytes
@@ -178,21 +191,27 @@ impl Shape {
         );
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
-        let window_bytes = machine.window_bytes().min(match (is_banded, addressed) {
-            (true, _) => BANDED_WINDOW_BYTES,
-            (false, true) => TRANSPOSE_WINDOW_BYTES,
-            (false, false) => usize::MAX,
-        });
+        let window_bytes = match (is_banded, addressed) {
+            _ if is_queueing => QUEUED_WINDOW_SLABS * most_bytes,
+            (true, _) => machine.window_bytes().min(BANDED_WINDOW_BYTES),
+            (false, true) => machine.window_bytes().min(TRANSPOSE_WINDOW_BYTES),
+            (false, false) => machine.window_bytes(),
+        };
         Some(Self {
             addressed,
             rounds,
             is_packed,
             is_banded,
+            is_queueing,
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
             most_slots: machine.outgoing_and_incoming_slots(locals, slab_bytes, is_banded),
             writers: machine.writers(),
-            carriers: machine.carriers(),
+            carriers: if is_queueing {
+                machine.queued_leaders(locals, layout.nodes() - 1)
+            } else {
+                machine.carriers()
+            },
         })
     }
 
@@ -361,7 +380,8 @@ struct Remote {
     /// Only if slabs are packed.
     outbox: Option<Ring>,
     inbox: Ring,
-    /// How many slabs are unpacked at a time.
+    /// How many slabs are packed, and unpacked, at a time.
+    packed_slabs: usize,
     batch_slabs: usize,
 }
 
@@ -370,10 +390,12 @@ impl Remote {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, builder.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
+        let wanted_slots = if shape.is_queueing { usize::MAX } else { RING_WINDOWS * window_slabs };
         let [outbox_depth, depth] =
-            shape.most_slots.map(|slots| (RING_WINDOWS * window_slabs).min(slots).min(stream.slab_count()));
-        let stream =
-            if shape.is_banded { stream.in_bands(shape.carriers) } else { stream }.credited_by_data(depth);
+            shape.most_slots.map(|slots| wanted_slots.min(slots).min(stream.slab_count()));
+        let stream = if shape.is_banded { stream.in_bands(shape.carriers) } else { stream };
+        let stream = if shape.is_queueing { stream.queueing(depth, shape.carriers) } else { stream };
+        let stream = stream.credited_by_data(depth);
         let stream = match shape.is_packed {
             true if shape.is_banded => stream.holding_slots(outbox_depth),
             true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(outbox_depth),
@@ -382,16 +404,20 @@ impl Remote {
         let outbox = shape.is_packed.then(|| builder.ring(outbox_depth, shape.slab_bytes));
         let inbox = builder.ring(depth, shape.slab_bytes);
         let share_bytes = shape.slab_bytes.div_ceil(shape.blocks(builder.layout.most_locals()));
-        let batch_slabs = (UNPACK_BATCH_BYTES / share_bytes).min(depth / RING_WINDOWS).max(1);
-        Arc::new(Self { builder: builder.clone(), shape, stream, outbox, inbox, batch_slabs })
+        let [packed_slabs, batch_slabs] = match shape.is_queueing {
+            true => [outbox_depth / RING_BATCHES, depth / RING_BATCHES],
+            false => [1, (UNPACK_BATCH_BYTES / share_bytes).min(depth / RING_WINDOWS)],
+        }
+        .map(|slabs| slabs.max(1));
+        Arc::new(Self { builder: builder.clone(), shape, stream, outbox, inbox, packed_slabs, batch_slabs })
     }
 
     fn strands(self: Arc<Self>) -> Vec<Strand> {
         let (packer, slab_count) = (self.clone(), self.stream.slab_count());
         let mut strands = vec![match self.outbox {
-            Some(outbox) => {
-                Strand::repeat(slab_count, move |slab_index, steps| packer.pack(outbox, slab_index, steps))
-            }
+            Some(outbox) => Strand::repeat(slab_count.div_ceil(self.packed_slabs), move |batch, steps| {
+                packer.pack(outbox, batch, steps)
+            }),
             None => Strand::once(Vec::new()),
         }];
         strands.extend(self.stream.strands(self.clone()));
@@ -424,14 +450,25 @@ impl Remote {
         (start < end).then(|| (start - part.start, start - block.start, end - start))
     }
 
-    fn pack(&self, outbox: Ring, slab_index: usize, steps: &mut Vec<Step>) {
+    fn pack(&self, outbox: Ring, batch: usize, steps: &mut Vec<Step>) {
+        let end = ((batch + 1) * self.packed_slabs).min(self.stream.slab_count());
+        let mut has_packed = false;
+        for slab_index in batch * self.packed_slabs..end {
+            has_packed |= self.pack_slab(outbox, slab_index, steps);
+        }
+        steps.extend(has_packed.then_some(Step::Signal { mark: end }));
+    }
+
+    /// Returns whether this rank is one of the slab's senders.
+    fn pack_slab(&self, outbox: Ring, slab_index: usize, steps: &mut Vec<Step>) -> bool {
         let (builder, slab) = (&self.builder, self.stream.outgoing_at(slab_index));
         let Contents { senders, part } = self.contents(slab);
         if !senders.contains(&builder.local) {
-            return;
+            return false;
         }
         let earlier = outbox.predecessor(slab_index).map(|slab_index| self.stream.outgoing_at(slab_index));
-        steps.extend(earlier.map(|slab| self.stream.await_sent(slab)));
+        // The last slab's wait leads, so that a sleeper wakes once.
+        steps.splice(..0, earlier.map(|slab| self.stream.await_sent(slab)));
         let share = outbox.slot(slab_index) + (builder.local - senders.start) * part.len();
         for block in part.start / builder.call.bytes..part.end.div_ceil(builder.call.bytes) {
             if let Some((in_part, in_block, bytes)) = self.overlap(&part, block) {
@@ -439,16 +476,19 @@ impl Remote {
                 copy(steps, source + in_block, share + in_part, bytes);
             }
         }
-        steps.push(Step::Signal { mark: slab_index + 1 });
+        true
     }
 
     fn unpack(&self, batch: usize, steps: &mut Vec<Step>) {
         let (builder, end) = (&self.builder, ((batch + 1) * self.batch_slabs).min(self.stream.slab_count()));
+        // Slabs land out of order, and each might wake every rank. So where that is dear, one waits for all.
+        let first = if self.shape.is_queueing { builder.locals - 1 - batch % builder.locals } else { 0 };
+        let follows = self.shape.is_queueing && builder.local != first;
         for slab in (batch * self.batch_slabs..end).map(|slab_index| self.stream.incoming_at(slab_index)) {
             let Contents { senders, part } = self.contents(slab);
             let overlap = self.overlap(&part, self.shape.block_for(builder.local));
             // The first rank sees every slab land, so that its counter orders successive uses of a receive slot.
-            if overlap.is_some() || builder.local == 0 {
+            if overlap.is_some() && !follows || builder.local == first {
                 // The waits come first, so that the copies share a fence. The last slab's leads, so that a sleeper wakes once.
                 steps.insert(0, self.stream.await_received(slab));
             }
@@ -458,6 +498,9 @@ impl Remote {
                 let block = builder.layout.rank_at(slab.from, local) * builder.call.bytes;
                 copy_in_slices(steps, rows.row(row), Space::Output.at(block + in_block), bytes);
             }
+        }
+        if follows && !steps.is_empty() {
+            steps.insert(0, await_one(first, UNPACK, end));
         }
         steps.push(Step::Signal { mark: end });
     }

@@ -39,6 +39,7 @@ pub use self::packed::Summary;
 use crate::builder::PlanBuilder;
 use crate::hierarchical::Hierarchical;
 use crate::limits::{DIRECT_PEERS, HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
+use crate::stream::QUEUED_WINDOW_SLABS;
 use crate::{Counts, Layout, Machine, Node, Problem, Rank, Strand};
 
 const HEADS: usize = 0;
@@ -109,6 +110,8 @@ struct Shape {
     has_tallies: bool,
     /// Whether empty runs have no heads, so that a [balance] is needed.
     is_sparse: bool,
+    /// Whether ranks queue for their cores, and the engine finds the window by timing the stream.
+    is_queueing: bool,
 }
 
 impl Shape {
@@ -116,10 +119,14 @@ impl Shape {
         let (peers, locals) = ((layout.nodes() - 1).max(1), layout.most_locals());
         let (slab_bytes, window_bytes) =
             (machine.slab_bytes().min(PACKED_SLAB_BYTES), machine.window_bytes());
-        let writers = machine.writers();
         let head_bytes = (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes);
+        let is_queueing = flow == Flow::AllToAll && machine.has_core_queues();
+        let writers = if is_queueing { machine.queued_leaders(locals, 1) } else { machine.writers() };
+        let slab_bytes = if is_queueing { Machine::queued_slab_bytes(locals) } else { slab_bytes };
+        let window_bytes = if is_queueing { QUEUED_WINDOW_SLABS * slab_bytes } else { window_bytes };
         Self {
-            head_bytes,
+            is_queueing,
+            head_bytes: head_bytes.min(slab_bytes),
             has_tallies: flow == Flow::AllToAll
                 && locals > 1
                 && layout.nodes() > 1

@@ -12,7 +12,7 @@ use super::{STREAM, Shape};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one};
 use crate::hold::Hold;
 use crate::limits::LINE_BYTES;
-use crate::stream::{RING_WINDOWS, WIDENINGS, WIDEST_WINDOWS, widened};
+use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS, widened, widenings};
 use crate::{Rank, Space, Step, Strand};
 
 pub(super) const STRANDS: usize = 5;
@@ -116,7 +116,8 @@ impl Way {
         let (to, from, bytes) =
             (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs.at(slab_index).part.len());
         steps.push(self.builder.await_all(PACK, slab_index + 1));
-        steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier, 0)));
+        let earlier = slab_index.checked_sub(self.shape.writers).filter(|_| !self.shape.is_queueing);
+        steps.extend(earlier.map(|earlier| self.pacing(SEND, earlier, 0)));
         steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
         steps.push(Step::Send { to, tag: DATA_TAG, from, bytes });
         steps.extend(self.hold.release_after(slab_index, |other| {
@@ -137,6 +138,8 @@ impl Way {
     fn grant(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let (from, to, bytes) =
             (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs.at(slab_index).part.len());
+        let starts_timing = self.shape.is_queueing && slab_index == self.led[0] as usize;
+        steps.extend(starts_timing.then_some(Step::Milestone { windows_per_mille: 0 }));
         steps.extend(
             self.ring.predecessor(slab_index).map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
         );
@@ -148,9 +151,14 @@ impl Way {
         steps.extend(
             self.before(slab_index, WIDEST_WINDOWS * window_bytes).map(|old| self.awaiting(RECEIVE, old)),
         );
-        for widening in WIDENINGS {
+        for &widening in widenings(self.shape.is_queueing) {
             let old = self.before(slab_index, widened(window_bytes, widening));
             steps.extend(old.map(|old| self.pacing(RECEIVE, old, widening)));
+        }
+        if self.shape.is_queueing {
+            steps.push(Step::Milestone {
+                windows_per_mille: 1000 * self.slabs.at(slab_index).sum_bytes / window_bytes,
+            });
         }
         steps.push(Step::Send {
             to: self.counterpart(slab_index),

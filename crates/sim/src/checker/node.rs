@@ -246,6 +246,7 @@ impl<'a> NodeRun<'a> {
             Step::Pace { local, strand, mark, .. } => {
                 return self.counters.wait(runner, (&(local..local + 1), strand, mark));
             }
+            Step::Milestone { .. } => {}
             Step::Stamp { to, digest } => self.write(runner, to, vector::stamp(digest))?,
             Step::Verify { at, digest, .. } => {
                 let stamp = self.read(runner, at.every(0), 1, STAMP_BYTES)?;

@@ -28,6 +28,7 @@ pub fn check(step: &Step) -> Result<(), Breach> {
         Step::AddStamps { .. } | Step::VerifyBalance { .. } => {}
         Step::Expose { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
+        Step::Milestone { .. } => {}
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Plans under the checker, and the engine that runs them.
 
 mod compound_requests;
+mod crowded_cores;
 mod forecast;
 pub mod mismatches;
 mod plans;

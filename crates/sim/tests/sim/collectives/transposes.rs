@@ -158,6 +158,19 @@ fn bands_are_repaired() {
     assert_repaired(setup, &traffic, |_| Call::new(Collective::Alltoall, 10_001));
 }
 
+/// Dozens of ranks to a core, on nodes so full that a communicator of a few has short rings.
+fn crowded(machine: Machine, node_ranks: usize) -> Machine {
+    Machine { crowding: 64, node_ranks, ..machine }
+}
+
+#[test]
+fn slabs_of_ranks_that_queue_for_their_cores_are_repaired() {
+    // With grants and without, and then unpacked.
+    assert_alltoall_repaired(crowded(Machine::default(), 64), "streamed", 200_001);
+    assert_alltoall_repaired(crowded(Machine::default(), 2), "streamed", 400_001);
+    assert_alltoall_repaired(crowded(fast_machine(), 64), "streamed", 400_001);
+}
+
 #[test]
 fn direct_pieces_of_several_frames_are_repaired() {
     assert_alltoall_repaired(Machine { link_bytes_per_ms: 12_500_000, ..fast_machine() }, "flat", 1_100_001);
