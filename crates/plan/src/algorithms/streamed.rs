@@ -18,6 +18,9 @@
 //! Among many large nodes on a fast link, a step beside an all-to-all waits for the longest of hundreds of queues. There the stream
 //! goes in [bands](crate::bands), so that slabs can be each other's credit, and its slabs are short and packed.
 //!
+//! Where dozens of ranks queue for each core, a wake-up costs as much as copying 200 KB. There slabs are long and a few ranks carry
+//! them, and the others wake only to pack or unpack a quarter of a ring. See journal/credit-in-turns.md.
+//!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
 use std::ops::{Range, RangeInclusive};
