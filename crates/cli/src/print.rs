@@ -33,6 +33,7 @@ pub fn machine(machine: &Machine) -> Value {
         "fetch_bytes_per_ms": machine.fetch_bytes_per_ms,
         "signal_ns": machine.signal_ns,
         "crowding": machine.crowding,
+        "host_nodes": machine.host_nodes,
     })
 }
 

@@ -3,6 +3,9 @@
 //!
 //! With one leader that is gather, exchange, release. With several, each round's peers are dealt among
 //! them, and they meet again after it.
+//!
+//! Where several nodes share a host, the pattern may be played among the [hosts](Hosts) instead. On 16 hosts of 8 nodes a
+//! call then crosses the network once and not twice, with 15 packets from each host in place of 150.
 
 use std::ops::Range;
 
@@ -10,7 +13,7 @@ use crate::builder::{PlanBuilder, await_posted};
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, SMALL_CALL_BYTES, UNCREDITED_BYTES};
 use crate::machine::overlapped_ns;
 use crate::node_barrier::NodeBarrier;
-use crate::pattern::{self, Link, Round};
+use crate::pattern::{self, Hosts, Link, Pattern, Round};
 use crate::payload::{self, Role, knowledge_bytes};
 use crate::roster::Roster;
 use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem, Step, Strand};
@@ -31,9 +34,6 @@ const PEERS_PER_HOP: usize = 64;
 /// Room for the steps of a hierarchical strand on one node, so that writing them allocates once.
 const USUAL_STEPS: usize = 6;
 
-/// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
-pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
-
 /// A pattern with its parameters.
 #[derive(Clone)]
 pub(crate) struct Hierarchical {
@@ -43,6 +43,8 @@ pub(crate) struct Hierarchical {
     leaders: usize,
     /// Whether the leaders follow a [`Roster`]. Otherwise each receives from the peers that it sends to.
     has_roster: bool,
+    /// How many nodes in a row play the pattern as one host.
+    host_nodes: usize,
 }
 
 impl Hierarchical {
@@ -51,7 +53,10 @@ impl Hierarchical {
         let candidate = |(hierarchical, cost): (Self, Cost)| {
             let radices: Vec<_> = hierarchical.radices.iter().map(usize::to_string).collect();
             let radices = if radices.is_empty() { "1".to_owned() } else { radices.join("x") };
-            let name = format!("{}:radix={radices},leaders={}", algorithm.name(), hierarchical.leaders);
+            let name = match hierarchical.host_nodes {
+                1 => format!("{}:radix={radices},leaders={}", algorithm.name(), hierarchical.leaders),
+                nodes => format!("{}:radix={radices},cohosted={nodes}", algorithm.name()),
+            };
             Candidate::new(name, cost, problem, move |builder| vec![hierarchical.strand(builder, 0)])
                 .serving_smaller()
         };
@@ -79,15 +84,35 @@ impl Hierarchical {
             let useful = |peers| if has_roster { Roster::most_leaders(peers, locals) } else { peers };
             let most = radices.iter().max().map_or(locals, |radix| locals.min(useful(radix - 1)));
             let choices = [1].into_iter().chain((most > 1).then_some(most));
-            choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders, has_roster })
+            choices.map(move |leaders| Self {
+                pattern,
+                radices: radices.clone(),
+                leaders,
+                has_roster,
+                host_nodes: 1,
+            })
         };
-        let variants = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
+        let (nodes, host_nodes) = (problem.layout.nodes(), problem.machine.host_nodes);
+        let has_hosts = (2..nodes).contains(&host_nodes) && pattern::may_pass_down(problem.call.collective);
+        let among_hosts = has_hosts.then(|| pattern::radix_choices(nodes.div_ceil(host_nodes)));
+        let among_hosts = among_hosts.into_iter().flatten().map(move |radices| Self {
+            pattern,
+            radices,
+            leaders: 1,
+            has_roster: false,
+            host_nodes,
+        });
+        let variants = pattern::radix_choices(nodes).into_iter().flat_map(with_leaders).chain(among_hosts);
         variants.filter_map(|hierarchical| hierarchical.cost(problem).map(|cost| (hierarchical, cost)))
+    }
+
+    fn hosts(&self, layout: &Layout) -> Hosts {
+        Hosts { nodes: layout.nodes(), nodes_each: self.host_nodes }
     }
 
     fn rounds(&self, layout: &Layout, call: &Call, node: Node) -> Vec<Round> {
         let root = layout.node_of(call.collective.root().unwrap_or(0));
-        (self.pattern)(layout.nodes(), &self.radices, node, root)
+        self.hosts(layout).rounds(self.pattern, &self.radices, node, root)
     }
 
     fn roster(&self, layout: &Layout, node: Node) -> Option<Roster> {
@@ -145,6 +170,8 @@ impl Hierarchical {
             let received_bytes = all_bytes.saturating_sub(known_bytes).max(sent_bytes.min(largest_bytes));
             let peers = round.targets.len().max(round.parts.len() - 1);
             cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
+            let is_on_host = round.peers().all(|peer| peer < self.host_nodes);
+            let machine = if is_on_host { machine.within_host() } else { *machine };
             cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
             cost.peers = (cost.peers + peers).min(layout.nodes() - 1);
             cost.time_ns += peers / PEERS_PER_HOP * machine.hop_ns;
@@ -204,10 +231,13 @@ impl Hierarchical {
                 <= MESSAGE_BYTES
         };
         let fits = |nodes| has_few_ranks(&nodes) || knowledge_bytes(layout, call, nodes) <= MESSAGE_BYTES;
-        let everybody = 0..layout.nodes();
+        let (everybody, hosts) = (0..layout.nodes(), self.hosts(layout));
+        let known = || {
+            pattern::ranges(0..hosts.count(), &self.radices).into_iter().map(|range| hosts.nodes_on(range))
+        };
         !payload::reduction(call).is_some_and(|reduction| reduction.ordered)
             || has_few_ranks(&everybody)
-            || pattern::ranges(everybody, &self.radices).into_iter().all(fits)
+            || everybody.map(|node| node..node + 1).chain(known()).all(fits)
     }
 
     /// This rank's steps, as strand number `strand` of its plan.

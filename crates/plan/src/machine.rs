@@ -28,6 +28,8 @@ pub struct Machine {
     pub signal_ns: usize,
     /// Ranks to a core, or 1 if each has its own.
     pub crowding: usize,
+    /// How many nodes in a row share each host, and so reach each other without the network.
+    pub host_nodes: usize,
     /// The ranks of the job's fullest node. The engine fills this in.
     pub node_ranks: usize,
 }
@@ -45,6 +47,7 @@ impl Default for Machine {
             fetch_bytes_per_ms: 0,
             signal_ns: 250,
             crowding: 1,
+            host_nodes: 1,
             node_ranks: 1,
         }
     }
@@ -152,6 +155,15 @@ impl Machine {
     fn queue_ns(&self, messages: usize) -> usize {
         let each_ns = (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES));
         messages.saturating_sub(PARALLEL_MESSAGES) * each_ns
+    }
+
+    /// The machine as nodes of one host see each other: a message costs only its sender's and its receiver's time.
+    pub(crate) fn within_host(&self) -> Self {
+        Self {
+            hop_ns: self.message_ns.min(self.hop_ns),
+            link_bytes_per_ms: self.socket_bytes_per_ms.max(self.link_bytes_per_ms),
+            ..*self
+        }
     }
 
     /// The part of a hop that is too long to be hardware's.

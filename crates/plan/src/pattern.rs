@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use crate::Node;
 use crate::builder::cut;
+use crate::{Collective, Node};
 
 /// One end of a message.
 #[derive(Clone, Copy)]
@@ -36,6 +36,20 @@ pub(crate) struct Round {
 impl Round {
     pub fn span(&self) -> Range<Node> {
         self.parts[0].nodes.start..self.parts[self.parts.len() - 1].nodes.end
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Node> {
+        self.parts.iter().flat_map(|part| &part.source).chain(&self.targets).map(|link| link.peer)
+    }
+
+    fn renumbered(mut self, peer: impl Fn(Node) -> Node, nodes: impl Fn(Range<Node>) -> Range<Node>) -> Self {
+        for part in &mut self.parts {
+            part.nodes = nodes(part.nodes.clone());
+        }
+        for link in self.parts.iter_mut().flat_map(|part| &mut part.source).chain(&mut self.targets) {
+            link.peer = peer(link.peer);
+        }
+        self
     }
 }
 
@@ -130,6 +144,11 @@ pub(crate) fn exchange(nodes: usize, radices: &[usize], node: Node, root: Node) 
     levels(nodes, radices, node, root).iter().map(round).collect()
 }
 
+/// Whether a node may be sent the whole result, its own part included, as on the way down a [`tree`].
+pub(crate) fn may_pass_down(collective: Collective) -> bool {
+    !matches!(collective, Collective::Allgather | Collective::Allgatherv | Collective::Scan { .. })
+}
+
 /// Only collectors hear from the other parts, and the whole comes back down the same way.
 pub(crate) fn tree(nodes: usize, radices: &[usize], node: Node, root: Node) -> Vec<Round> {
     let (mut up, mut down) = (Vec::new(), Vec::new());
@@ -150,6 +169,50 @@ pub(crate) fn tree(nodes: usize, radices: &[usize], node: Node, root: Node) -> V
     }
     up.extend(down.into_iter().rev());
     up
+}
+
+/// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
+pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
+
+/// Nodes in runs that each share a host, and so its one port. The last run may be shorter.
+#[derive(Clone, Copy)]
+pub(crate) struct Hosts {
+    pub nodes: usize,
+    pub nodes_each: usize,
+}
+
+impl Hosts {
+    pub fn count(self) -> usize {
+        self.nodes.div_ceil(self.nodes_each)
+    }
+
+    pub fn nodes_on(self, hosts: Range<usize>) -> Range<Node> {
+        hosts.start * self.nodes_each..self.nodes.min(hosts.end * self.nodes_each)
+    }
+
+    /// One node of each host, its *collector*, hears from the others, plays `pattern` among the hosts, and tells them the result.
+    pub fn rounds(self, pattern: Pattern, radices: &[usize], node: Node, root: Node) -> Vec<Round> {
+        let [host, roots_host] = [node, root].map(|node| node / self.nodes_each);
+        let collector = |host| if host == roots_host { root } else { host * self.nodes_each };
+        let here = self.nodes_on(host..host + 1);
+        // Within the host this is a tree of one level, whose last round tells of all nodes.
+        let within = tree(here.len(), &[here.len()], node - here.start, collector(host) - here.start);
+        let mut within = within.into_iter().map(|round| {
+            round.renumbered(|peer| here.start + peer, |part| here.start + part.start..here.start + part.end)
+        });
+        let (up, mut down) = (within.next(), within.next());
+        if let Some(down) = &mut down {
+            down.parts[0].nodes = 0..self.nodes;
+        }
+        let between = if node == collector(host) {
+            pattern(self.count(), radices, host, roots_host)
+        } else {
+            Vec::new()
+        };
+        let between =
+            between.into_iter().map(|round| round.renumbered(collector, |part| self.nodes_on(part)));
+        up.into_iter().chain(between).chain(down).collect()
+    }
 }
 
 /// For each number of rounds worth trying, the most even radices that cover `nodes`.

@@ -47,8 +47,8 @@ pub fn are_parameters(text: &str) -> bool {
     matches!(
         keys.as_deref(),
         Some(
-            ["radix", "leaders", "chunks"]
-                | ["radix", "leaders" | "chunks"]
+            ["radix", "leaders" | "cohosted", "chunks"]
+                | ["radix", "leaders" | "cohosted" | "chunks"]
                 | ["copies", "banded"]
                 | ["radix" | "copies" | "chunks"]
         )

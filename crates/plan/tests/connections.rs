@@ -158,3 +158,14 @@ fn the_columns_of_a_pencil_transpose_take_one_connection_for_each_pair_of_ranks(
     let machine = Machine { node_ranks: 192, ..machines()[1] };
     assert!(192 * connections(&column, &call, &machine, 5) <= 98_112);
 }
+
+#[test]
+fn a_small_call_leaves_a_host_of_many_nodes_by_few_packets() {
+    let machine = Machine { host_nodes: 8, ..machines()[2] };
+    for (hosts, most_packets) in [(2, 1), (16, 15), (64, 14)] {
+        let layout = Arc::new(Layout::block(&vec![64; 8 * hosts]));
+        let ends = (0..8).flat_map(|node| pairs(&layout, &Call::BARRIER, &machine, node));
+        let packets = ends.filter(|&(_, peer)| layout.node_of(peer) >= 8).count();
+        assert!(packets <= most_packets, "{packets} packets among {hosts} hosts");
+    }
+}

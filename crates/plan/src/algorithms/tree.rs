@@ -13,7 +13,7 @@
 //! Serves what an exchange does, but for allgathers and scans, on several nodes, while each message fits one frame.
 
 use crate::hierarchical::Hierarchical;
-use crate::{Algorithm, Candidate, Collective, Problem, pattern};
+use crate::{Algorithm, Candidate, Problem, pattern};
 
 pub(super) struct Tree;
 
@@ -23,11 +23,7 @@ impl Algorithm for Tree {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        let is_unserved = matches!(
-            problem.call.collective,
-            Collective::Allgather | Collective::Allgatherv | Collective::Scan { .. }
-        );
-        if problem.layout.nodes() == 1 || is_unserved {
+        if problem.layout.nodes() == 1 || !pattern::may_pass_down(problem.call.collective) {
             return Vec::new();
         }
         Hierarchical::candidates(self, pattern::tree, problem)

@@ -337,7 +337,7 @@ pub const SETTINGS: &[Setting] = &[
     },
     Setting {
         name: "SHOAL_MACHINE",
-        takes: "a list such as hop=65us,link=2500mbit: times hop, message, tunnel, signal; rates link, socket, copy, fetch; burst in bytes; crowding",
+        takes: "a list such as hop=65us,link=2500mbit: times hop, message, tunnel, signal; rates link, socket, copy, fetch; burst in bytes; crowding, cohosted",
         default: "measured at start-up",
         about: "Gives the cost model these parameters instead of measuring them. Rank 0's hold for all.",
         apply: |settings, text| Given::parse(text).map(|given| settings.machine = given),

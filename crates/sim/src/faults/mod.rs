@@ -82,6 +82,9 @@ pub const FIRST_WITH_MODELS: u64 = 7_000_000_000_000;
 /// From this seed on, ranks do as in those of models, and one lane is slower than the other.
 pub const FIRST_WITH_A_LAGGING_LANE: u64 = 8_000_000_000_000;
 
+/// From this seed on, ranks do as in those of models, and small calls take nodes to share hosts.
+pub const FIRST_WITH_SHARED_HOSTS: u64 = 8_500_000_000_000;
+
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 pub use outages::FIRST_WITH_DEATHS_AMONG_THREE_RACKS;
@@ -191,7 +194,8 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
     // In all else such a seed is like one with every call.
     let is_model = seed >= FIRST_WITH_MODELS;
-    let has_lagging_lane = seed >= FIRST_WITH_A_LAGGING_LANE;
+    let has_shared_hosts = seed >= FIRST_WITH_SHARED_HOSTS;
+    let has_lagging_lane = seed >= FIRST_WITH_A_LAGGING_LANE && !has_shared_hosts;
     let has_detours = seed >= FIRST_WITH_DETOURS && !is_model;
     let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
     let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
@@ -208,6 +212,11 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         seed >= FIRST_WITH_MANY_NODES && (nodes > 128 || setup.nodes.len() > 512 || rng.u8(..4) > 0);
     if has_weather {
         setup.hardware = setup.hardware.in_random_weather(nodes, &mut rng);
+    }
+    if has_shared_hosts {
+        setup.machine.host_nodes = rng.usize(2..=3);
+        let hosts = nodes.div_ceil(setup.machine.host_nodes);
+        setup.algorithm = Some(format!("exchange:radix={hosts},cohosted={}", setup.machine.host_nodes));
     }
     if has_lagging_lane {
         setup.hardware.lane_delays[rng.usize(..2)] = Duration::from_millis(pick(&mut rng, [1, 20]));

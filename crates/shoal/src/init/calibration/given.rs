@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use shoal_plan::Machine;
 
-use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
+use self::Parameter::{Burst, Cohosted, Crowding, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
 use super::limits::LARGEST_PARAMETER;
 use super::timing::nanoseconds;
 use crate::init::settings::bits_per_second;
@@ -22,12 +22,13 @@ pub enum Parameter {
     Signal,
     Crowding,
     Tunnel,
+    Cohosted,
 }
 
 /// How a parameter is spelt, and where it belongs.
 struct Row(Parameter, &'static str, fn(&str) -> Option<usize>, fn(&mut Machine) -> &mut usize);
 
-const ROWS: [Row; 10] = [
+const ROWS: [Row; 11] = [
     Row(Hop, "hop", time_ns, |machine| &mut machine.hop_ns),
     Row(Message, "message", time_ns, |machine| &mut machine.message_ns),
     Row(Link, "link", bytes_per_ms, |machine| &mut machine.link_bytes_per_ms),
@@ -38,6 +39,7 @@ const ROWS: [Row; 10] = [
     Row(Signal, "signal", time_ns, |machine| &mut machine.signal_ns),
     Row(Crowding, "crowding", count, |machine| &mut machine.crowding),
     Row(Tunnel, "tunnel", time_ns, |machine| &mut machine.tunnel_ns),
+    Row(Cohosted, "cohosted", count, |machine| &mut machine.host_nodes),
 ];
 
 fn time_ns(text: &str) -> Option<usize> {

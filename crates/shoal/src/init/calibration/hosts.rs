@@ -38,6 +38,12 @@ impl Hosts {
         (0..count).map(move |index| &others[index * (others.len() - 1) / (count - 1).max(1)][..])
     }
 
+    /// How many nodes in a row each host has, if that is the same for all. The last may have fewer. Otherwise 1.
+    pub fn run_length(&self) -> usize {
+        let nodes: Vec<_> = (0..self.0.iter().map(Vec::len).sum()).collect();
+        if nodes.chunks(self.first().len()).eq(&self.0) { self.first().len() } else { 1 }
+    }
+
     /// What each node gets of a port's `capacity` while all exchange with all. What stays on a host takes none of it.
     ///
     /// With 8 of 128 nodes on each host, a port carries 8 × 120 streams and a node has 127, which makes about an eighth.
@@ -70,6 +76,15 @@ mod tests {
         assert_eq!(surveyed(&hosts(2, 8)), [8]);
         assert_eq!(surveyed(&hosts(1, 4)), [1, 2, 3]);
         assert_eq!(surveyed(&hosts(1, 1)), []);
+    }
+
+    #[test]
+    fn nodes_count_as_cohosted_only_in_equal_runs() {
+        let run_length =
+            |hosts: &[u32]| Hosts::new(hosts.iter().map(|&host| Ipv4Addr::from(host).into())).run_length();
+        let placements: [&[u32]; 5] =
+            [&[7, 7, 3, 3], &[7, 7, 3, 3, 5], &[7, 7, 3, 5], &[7, 3, 7, 3], &[7, 7]];
+        assert_eq!(placements.map(run_length), [2, 2, 1, 1, 1]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use shoal_wire::Process;
 
 use self::echo::Echo;
 pub use self::given::Given;
-use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
+use self::given::Parameter::{Burst, Cohosted, Copy, Fetch, Hop, Link, Message, Signal, Socket, Tunnel};
 pub(crate) use self::given::{decode, encode};
 use self::hosts::Hosts;
 use self::limits::{
@@ -192,6 +192,7 @@ fn take_part(
 
 /// Fills in what is not yet `known`. What the layout has no use for keeps its default.
 fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machine, Failure> {
+    known[Cohosted].get_or_insert(echoes.hosts.run_length());
     if let Some(near) = echoes.near {
         let echo = Echo::new(runtime, near);
         fill(&mut known[Signal], || Ok(unless_unusual(USUAL_SIGNAL_NS, signal_ns(&echo)?)))?;

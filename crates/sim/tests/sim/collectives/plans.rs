@@ -95,6 +95,21 @@ fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_16_ranks() {
     assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
 }
 
+#[test]
+fn small_calls_are_exact_among_nodes_that_share_hosts() {
+    prove_on_layouts(3..=24, 4, |layout, rng| {
+        let roots = [0, rng.usize(..layout.size()), layout.size() - 1];
+        let rooted = roots.into_iter().flat_map(|root| rooted_at(root).into_iter().chain(partial(root)));
+        let collectives = rootless().into_iter().chain(rooted);
+        let case = |collective: Collective| {
+            let call = call_of_about(collective, rng.usize(1..200), layout.size(), rng);
+            let machine = Machine { host_nodes: rng.usize(2..=4), ..Machine::default() };
+            in_mode(Case::of(layout.clone(), call).on(machine), rng.usize(..3), rng)
+        };
+        collectives.map(case).collect()
+    });
+}
+
 fn prove_rootless(ranks: RangeInclusive<usize>) -> BTreeSet<String> {
     prove_on_layouts(ranks, 1, |layout, rng| {
         let mut cases = Vec::new();
