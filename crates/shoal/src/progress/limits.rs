@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use shoal_wire::limits::THRONG_RANKS;
+
 /// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
 pub const SPIN_PASSES: u32 = 256;
 
@@ -80,10 +82,6 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
-
-/// From so many ranks to a core they are a *throng*. A yield then costs as much as a sleep, since the caches are cold, and keeps
-/// a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
-pub const THRONG_RANKS: usize = 16;
 
 /// What each rank of a throng adds to the wait for its core, and the most that the timers allow for.
 pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);

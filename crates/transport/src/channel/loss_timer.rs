@@ -6,6 +6,9 @@
 //! tail loss probe (RFC 8985), whose acknowledgement shows the kernel the gap.
 //!
 //! The timers wake nobody while the program computes. They are looked at when the process waits, as it soon does if its peer is stuck.
+//!
+//! Among a [throng](THRONG_RANKS) of ranks, a step is as long as the kernel's own timer, and most acknowledgements are a step late.
+//! So a process there sends no datagrams, and starts no timers until it has lost a packet. See journal/crowded-steps.md.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -14,6 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Lane;
 use shoal_wire::Process;
+use shoal_wire::limits::THRONG_RANKS;
 
 use super::limits::{
     BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONG_ROUND_TRIP, LONGEST_LOSSLESS_TIMEOUT,
@@ -90,6 +94,12 @@ impl LossClock {
         self.rivals > 0
     }
 
+    /// Whether it shares it with a [throng](THRONG_RANKS).
+    #[inline]
+    pub fn is_in_throng(&self) -> bool {
+        self.rivals as usize >= THRONG_RANKS - 1
+    }
+
     /// Returns whether the process has been polling since the last call.
     #[inline]
     pub fn advance(&mut self, now: Duration) -> bool {
@@ -134,7 +144,7 @@ impl LossClock {
 /// One connection's timer.
 #[derive(Default)]
 pub(super) struct LossTimer {
-    /// `None` if the round trip is unknown, or so long that the kernel's own timer will do.
+    /// `None` if the round trip is unknown, or if the kernel's own timer will do.
     timeout_ns: Option<u64>,
     /// The running time at which the round trip was last asked for.
     measured_at: Option<Duration>,
@@ -165,7 +175,9 @@ impl LossTimer {
     /// Asks the link about the stream, which is done once a tick.
     #[cold]
     fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
-        let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
+        let is_timed = cx.loss_clock.has_lost || !cx.loss_clock.is_in_throng();
+        let round_trip = is_timed.then(|| cx.link.usual_round_trip(stream)).flatten();
+        let round_trip = round_trip.filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
         let timeout = round_trip.map(|time| cx.loss_clock.timeout(route.lane, time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
         self.patience = self.patience.saturating_sub(1);
