@@ -43,6 +43,7 @@ pub fn open(me: Process, world: &Rc<RefCell<World>>) -> Channels {
     )
     .expect("a simulated process can listen");
     channels.share_desks(desks);
+    channels.set_crowding(world.borrow().hardware.crowding);
     channels
 }
 

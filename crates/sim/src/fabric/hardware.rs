@@ -34,6 +34,8 @@ pub struct Hardware {
     pub first_packet_delay: Duration,
     /// How often the runtime ticks the engine unasked, while a caller waits.
     pub tick: Duration,
+    /// How many ranks the channels take to share each core. Nobody really waits for one.
+    pub crowding: usize,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
     /// Whether such reads fail all the same, as in a sandbox that came after start-up.
@@ -124,6 +126,7 @@ impl Default for Hardware {
             datagram_delay: Duration::ZERO,
             first_packet_delay: Duration::ZERO,
             tick: Duration::from_millis(20),
+            crowding: 1,
             single_copy: true,
             refuses_reads: false,
             habits: Habits::default(),

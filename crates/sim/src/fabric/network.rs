@@ -40,6 +40,8 @@ impl Route {
 pub struct Packets {
     /// Of all kinds.
     pub sent: u64,
+    /// What those carried.
+    pub bytes: u64,
     /// At random.
     pub lost: u64,
     /// Dropped by a full queue.
@@ -129,6 +131,7 @@ impl World {
     pub fn send_packet(&mut self, node: usize, payload_bytes: usize, at: Duration, what: Happening) -> bool {
         if let Some(weather) = &self.hardware.weather {
             self.packets.sent += 1;
+            self.packets.bytes += payload_bytes as u64;
             if self.rng.f64() < weather.loss {
                 self.packets.lost += 1;
                 return false;

@@ -82,7 +82,7 @@ pub const FIRST_WITH_MODELS: u64 = 7_000_000_000_000;
 /// From this seed on, ranks do as in those of models, and one lane is slower than the other.
 pub const FIRST_WITH_A_LAGGING_LANE: u64 = 8_000_000_000_000;
 
-/// From this seed on, ranks do as in those of models, and small calls take nodes to share hosts.
+/// From this seed on, ranks do as in those of models, on crowded hosts that each have several nodes.
 pub const FIRST_WITH_SHARED_HOSTS: u64 = 8_500_000_000_000;
 
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
@@ -214,7 +214,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         setup.hardware = setup.hardware.in_random_weather(nodes, &mut rng);
     }
     if has_shared_hosts {
-        setup.machine.host_nodes = rng.usize(2..=3);
+        (setup.hardware.crowding, setup.machine.host_nodes) = (64, rng.usize(2..=3));
         let hosts = nodes.div_ceil(setup.machine.host_nodes);
         setup.algorithm = Some(format!("exchange:radix={hosts},cohosted={}", setup.machine.host_nodes));
     }

@@ -102,7 +102,8 @@ fn small_calls_are_exact_among_nodes_that_share_hosts() {
         let rooted = roots.into_iter().flat_map(|root| rooted_at(root).into_iter().chain(partial(root)));
         let collectives = rootless().into_iter().chain(rooted);
         let case = |collective: Collective| {
-            let call = call_of_about(collective, rng.usize(1..200), layout.size(), rng);
+            let elements = if collective == Collective::Barrier { 0 } else { rng.usize(1..200) };
+            let call = call_of_about(collective, elements, layout.size(), rng);
             let machine = Machine { host_nodes: rng.usize(2..=4), ..Machine::default() };
             in_mode(Case::of(layout.clone(), call).on(machine), rng.usize(..3), rng)
         };

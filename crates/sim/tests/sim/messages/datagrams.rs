@@ -109,6 +109,28 @@ fn a_halo_is_not_sent_twice_because_its_answer_takes_a_long_step() {
 }
 
 #[test]
+fn nor_among_dozens_of_ranks_to_a_core_whose_steps_last_a_third_of_a_tick() {
+    let (mut setup, rounds) = (Setup::new(&Layout::block(&[1; 2]), 1), &Cell::new(0));
+    setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: LIMIT, loss: 0.0 });
+    setup.hardware.crowding = 64;
+    let mut simulation = Simulation::new(&setup, |caller| async move {
+        let (world, other) = (caller.world().await, 1 - caller.me());
+        for round in 1.. {
+            caller.compute(Duration::from_millis(70 * caller.me() as u64)).await;
+            let receive = caller.receive(world, Some(other), Some(0), 4096);
+            caller.finish(caller.send(world, other, 0, vec![1; 4096], SendMode::Standard)).await.unwrap();
+            caller.finish(receive).await.unwrap();
+            rounds.set(round);
+        }
+    });
+    run_to(&mut simulation, rounds, 20);
+    let before = simulation.packets().bytes;
+    run_to(&mut simulation, rounds, 220);
+    let bytes = (simulation.packets().bytes - before) / (2 * 200);
+    assert!(bytes < 4096 * 9 / 8, "a halo of 4,096 bytes took {bytes}");
+}
+
+#[test]
 fn batches_of_any_length_keep_their_order_through_loss_resets_and_damage() {
     for seed in 0..30 {
         let (rng, rounds) = (&mut Rng::with_seed(seed), Cell::new(0));
