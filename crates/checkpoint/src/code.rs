@@ -17,9 +17,9 @@ use shoal_program::files::inputs::{self, Sight};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
+use crate::heaviest;
 use crate::image::{checksum, checksum_of};
 use crate::ledger::Record;
-use crate::{first_rank, share};
 
 const NAME: &str = "checkpoint-code";
 
@@ -65,12 +65,11 @@ impl Code {
     pub fn meet(&mut self, comm: &Communicator) -> Result {
         let knows = !self.known.code.is_empty() || !self.known.settings.is_empty();
         if link::pass() > 0
-            && let Some(teller) = first_rank(comm, knows)?
+            && let Some(theirs) = heaviest(comm, knows.then_some((0, &*self.known)))?
+            && !knows
+            && link::has_spare_keeper()
         {
-            let theirs = share(comm, &*self.known, teller)?;
-            if !knows && link::has_spare_keeper() {
-                self.known.change(|own| *own = theirs)?;
-            }
+            self.known.change(|own| *own = theirs)?;
         }
         Ok(())
     }

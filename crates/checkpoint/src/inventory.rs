@@ -12,8 +12,6 @@ use crate::reduce_table;
 /// A checkpoint of which no image is missing.
 pub struct Inventory {
     pub number: u64,
-    /// A fault has cut some of its copies short, so the checkpoint before it has more.
-    pub lacks_copies: bool,
 }
 
 /// A set of ranks.
@@ -70,20 +68,23 @@ pub fn route_home(
 }
 
 impl Inventory {
-    /// All ranks call it, and get the same.
-    pub fn take(comm: &Communicator, memory: &Memory) -> Result<Option<Self>> {
-        let mut number = u64::MAX;
-        loop {
-            let earlier = memory.images().iter().map(|image| image.number()).filter(|&it| it < number).max();
-            number = comm.allreduce_one(earlier.unwrap_or(0), Operation::Max)?;
-            if number == 0 {
-                return Ok(None);
-            } else if Bits::union(comm, owners(memory, number))?.count_below(comm.size()) == comm.size() {
-                let mut copies = [number, number - 1].map(|it| owners(memory, it).count());
-                comm.allreduce(InPlace, &mut copies, Operation::Sum)?;
-                return Ok(Some(Self { number, lacks_copies: copies[0] < copies[1] }));
+    /// All ranks call it, with the `newest` number of any rank's images, and get the same.
+    pub fn take(comm: &Communicator, memory: &Memory, newest: u64) -> Result<Option<Self>> {
+        let mut number = newest;
+        while number > 0 {
+            if Bits::union(comm, owners(memory, number))?.count_below(comm.size()) == comm.size() {
+                return Ok(Some(Self { number }));
             }
+            number = comm.allreduce_one(memory.latest_below(number), Operation::Max)?;
         }
+        Ok(None)
+    }
+
+    /// Whether a fault has cut some of its copies short, so that the checkpoint before it has more. All ranks call it.
+    pub fn lacks_copies(&self, comm: &Communicator, memory: &Memory) -> Result<bool> {
+        let mut copies = [self.number, self.number - 1].map(|it| owners(memory, it).count());
+        comm.allreduce(InPlace, &mut copies, Operation::Sum)?;
+        Ok(copies[0] < copies[1])
     }
 
     /// Brings each rank its own image, and then starts copies of those that one blow could take. All ranks call it.

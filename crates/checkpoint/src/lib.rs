@@ -53,6 +53,8 @@ mod saver;
 mod task;
 mod windows;
 
+use shoal_keeper::election::{Offer, elect};
+
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
 pub use crate::error::{Error, ErrorKind, Result};
@@ -77,12 +79,18 @@ fn share<T>(comm: &shoal::Communicator, value: &T, root: shoal::Rank) -> Result<
 where
     T: serde::Serialize + serde::de::DeserializeOwned,
 {
-    let mut bytes = postcard::to_allocvec(value).expect("it is plain data");
-    let mut length = [bytes.len()];
-    comm.broadcast(&mut length, root)?;
-    bytes.resize(length[0], 0);
-    comm.broadcast(&mut bytes, root)?;
-    Ok(postcard::from_bytes(&bytes).expect("the root has encoded it"))
+    Ok(heaviest(comm, (comm.rank() == root).then_some((0, value)))?.expect("the root offers it"))
+}
+
+/// Gives all ranks the value of the lowest that offers the greatest weight. All ranks call it.
+fn heaviest<T>(comm: &shoal::Communicator, offer: Option<(u8, &T)>) -> Result<Option<T>>
+where
+    T: serde::Serialize + serde::de::DeserializeOwned,
+{
+    let encode =
+        |(weight, value)| Offer { weight, bytes: postcard::to_allocvec(value).expect("it is plain data") };
+    let winner = elect(comm, offer.map(encode), &mut [])?;
+    Ok(winner.map(|(_, bytes)| postcard::from_bytes(&bytes).expect("a rank has encoded it")))
 }
 
 /// An allreduce in place of `values` whose number grows with the job.
@@ -108,5 +116,5 @@ fn first_of<T>(comm: &shoal::Communicator, value: Option<T>) -> Result<Option<T>
 where
     T: serde::Serialize + serde::de::DeserializeOwned,
 {
-    first_rank(comm, value.is_some())?.map_or(Ok(None), |root| share(comm, &value, root))
+    heaviest(comm, value.as_ref().map(|it| (0, it)))
 }

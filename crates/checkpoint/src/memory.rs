@@ -65,6 +65,11 @@ impl<'job> Memory<'job> {
         &self.images
     }
 
+    /// The greatest number of an image that is below `bound`, or 0.
+    pub fn latest_below(&self, bound: u64) -> u64 {
+        self.images.iter().map(Image::number).filter(|&it| it < bound).max().unwrap_or(0)
+    }
+
     /// An unpublished slot of so many bytes.
     pub fn slot(&mut self, bytes: usize) -> io::Result<Slot> {
         let fitting = self.idle_slots.iter().enumerate().filter(|(_, slot)| slot.room() >= bytes);

@@ -9,7 +9,7 @@ use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
 use shoal::init::variables::is_local;
-use shoal::{Communicator, Rank};
+use shoal::{Communicator, Layout, Rank};
 
 use crate::input::Recording;
 use crate::limits::CIRCLE_KEEPERS;
@@ -36,12 +36,18 @@ pub struct Births {
     pub input: Recording,
 }
 
-/// Ranks may be dealt to the nodes in turn. So the count has no factor of theirs, or a circle would be on few of them.
-fn count_circles(ranks: usize, nodes: usize) -> usize {
+/// If the nodes have their ranks in a row, the count is a multiple of a node's where it can be, so that couriers serve their own nodes.
+/// If ranks are dealt to the nodes in turn, it must have no factor of their number, or a circle would be on few of them.
+fn count_circles(layout: &Layout) -> usize {
+    let (most, nodes, locals) =
+        (layout.size().div_ceil(CIRCLE_KEEPERS), layout.nodes(), layout.most_locals());
+    if layout.is_block() && most >= locals {
+        return most - most % locals;
+    }
     let is_coprime = |&count: &usize| {
         (2..=nodes).all(|factor| !count.is_multiple_of(factor) || !nodes.is_multiple_of(factor))
     };
-    (1..=ranks.div_ceil(CIRCLE_KEEPERS)).rev().find(is_coprime).expect("1 has no factor")
+    (1..=most).rev().find(is_coprime).expect("1 has no factor")
 }
 
 impl Births {
@@ -51,18 +57,48 @@ impl Births {
             shoal_program::beginning::environment()?.into_iter().filter(|it| !is_local(&it.0)).collect();
         let first = sharing::broadcast(comm, &own, 0)?;
         let difference = difference(&first, &own);
-        let circles = count_circles(comm.size(), comm.layout().nodes());
-        let mut births = Self { first, differing: None, circles, input: Recording::default() };
-        let Some(odd) = sharing::heaviest(comm, (!difference.is_empty()).into())? else {
-            return Ok((births, Circle::new()));
-        };
-        births.differing = sharing::broadcast(comm, &difference.keys().next().cloned(), odd)?;
-        if let Some(lost) = sharing::heaviest(comm, comm.is_replacement().into())? {
-            births.require_alike(&format!("rank {lost} was lost as it started"))?;
+        let (name, mut lost) = (difference.keys().next(), [0]);
+        if comm.is_replacement() {
+            lost = [!comm.rank() as u64];
         }
-        let members = Vec::from_iter(births.circle_of(comm.rank(), comm.size()));
-        let differences = sharing::gather_among(comm, &members, difference)?;
-        Ok((births, members.into_iter().zip(differences).collect()))
+        let differing = sharing::heaviest(comm, name.map(|it| (0, it)), &mut lost)?;
+        let births =
+            Self { first, differing, circles: count_circles(comm.layout()), input: Recording::default() };
+        if births.differing.is_none() {
+            return Ok((births, Circle::new()));
+        } else if lost != [0] {
+            births.require_alike(&format!("rank {} was lost as it started", !lost[0]))?;
+        }
+        let circle = births.gather_circle(comm, difference)?;
+        Ok((births, circle))
+    }
+
+    /// Neighbours have neighbouring circles, so one of them, their *courier*, trades for all. That takes a few connections for each
+    /// node, and not for each keeper.
+    fn gather_circle(&self, comm: &Communicator, own: Difference) -> Result<Circle> {
+        let (me, locals) = (comm.rank(), comm.layout().most_locals());
+        let courier = me - me % self.circles % locals;
+        if me != courier {
+            sharing::send(comm, &own, courier)?;
+            return sharing::receive(comm, courier);
+        }
+        let neighbours = me + 1..comm.size().min(me + locals.min(self.circles - me % self.circles));
+        let mut load = vec![own];
+        for rank in neighbours.clone() {
+            load.push(sharing::receive(comm, rank)?);
+        }
+        let couriers = Vec::from_iter(self.circle_of(me, comm.size()));
+        let mut circles = vec![Circle::new(); load.len()];
+        for (first, load) in couriers.iter().zip(sharing::gather_among(comm, &couriers, load)?) {
+            // Only the last courier can have fewer neighbours than the others.
+            for (place, (circle, difference)) in circles.iter_mut().zip(load).enumerate() {
+                circle.insert(first + place, difference);
+            }
+        }
+        for (rank, circle) in neighbours.zip(&circles[1..]) {
+            sharing::send(comm, circle, rank)?;
+        }
+        Ok(circles.swap_remove(0))
     }
 
     fn circle_of(&self, rank: Rank, ranks: usize) -> impl Iterator<Item = Rank> {
@@ -73,6 +109,11 @@ impl Births {
     fn require_alike(&self, fate: &str) -> Result {
         let Some(name) = self.differing.as_ref().map(|name| name.display()) else { return Ok(()) };
         Err(Error::Final(format!("{fate}, and nobody knows its environment; the ranks differ in {name}")))
+    }
+
+    /// Whether the keeper of `rank` has yet to be [told](Self::tell_circles) its `circle`.
+    pub fn is_lacking(&self, circle: &Circle, rank: Rank) -> bool {
+        self.differing.is_some() && !circle.contains_key(&rank)
     }
 
     /// Each keeper that lacks its `circle` gets it from another of those ranks. All keepers call it.
@@ -158,12 +199,16 @@ mod tests {
             [(2, 1), (3, 64), (8, 32), (31, 32), (32, 32), (210, 32), (512, 64), (1024, 32), (1024, 192)]
         {
             let ranks = nodes * locals;
-            let births = Births { circles: count_circles(ranks, nodes), ..Births::default() };
             let placements: [&dyn Fn(Rank) -> usize; 2] = [&|rank| rank / locals, &|rank| rank % nodes];
-            for (rank, node_of) in (0..births.circles).flat_map(|rank| placements.map(|it| (rank, it))) {
-                let hosts = std::collections::BTreeSet::from_iter(births.circle_of(rank, ranks).map(node_of));
-                assert!(hosts.len() >= nodes.min(CIRCLE_KEEPERS - 1), "{hosts:?} of {nodes}x{locals}");
-                assert!(births.circle_of(rank, ranks).count() <= 2 * CIRCLE_KEEPERS);
+            for node_of in placements {
+                let circles = count_circles(&Layout::new((0..ranks).map(node_of)));
+                let births = Births { circles, ..Births::default() };
+                for rank in 0..circles {
+                    let hosts =
+                        std::collections::BTreeSet::from_iter(births.circle_of(rank, ranks).map(node_of));
+                    assert!(hosts.len() >= nodes.min(CIRCLE_KEEPERS - 1), "{hosts:?} of {nodes}x{locals}");
+                    assert!(births.circle_of(rank, ranks).count() <= 2 * CIRCLE_KEEPERS);
+                }
             }
         }
     }

@@ -55,6 +55,9 @@ pub const SHARED_INPUT_BYTES: usize = 1 << 20;
 /// So many keepers know how a rank's environment differs from rank 0's. They are spread over the job, and most of it lives.
 pub const CIRCLE_KEEPERS: usize = 32;
 
+/// The words of an [election](crate::election). All have one size, so they share a plan, and that fits a packet.
+pub const ELECTION_WORDS: usize = 128;
+
 /// The stack of the thread that makes a keeper's blocking calls.
 pub const STACK_BYTES: usize = 512 << 10;
 

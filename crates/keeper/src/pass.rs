@@ -13,7 +13,7 @@ use std::{io, thread};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::process::Signal;
 use shoal::progress::ending;
-use shoal::{Communicator, InPlace, Operation, link};
+use shoal::{Communicator, link};
 use shoal_os::gate;
 use shoal_os::process::thread_with_stack;
 
@@ -200,15 +200,15 @@ impl Post {
         let (is_absent, pairs) = (model.is_absent(), model.session.news());
         let input =
             (comm.rank() == 0).then(|| self.input.record()).transpose()?.filter(|it| *it != births.input);
-        let (absent, news, input) = self.during(Some(comm), || share_news(comm, is_absent, pairs, input))?;
-        if absent == comm.size() && may_be_absent {
+        let (absence, news, input) = self.during(Some(comm), || share_news(comm, is_absent, pairs, input))?;
+        if absence == Absence::All && may_be_absent {
             return Ok(Some(Outcome::Done));
         } else if is_absent {
             return Err(Error::Final(format!(
                 "rank {} exited with status 0 without calling MPI_Init",
                 comm.rank()
             )));
-        } else if absent > 0 {
+        } else if absence != Absence::None {
             return Ok(Some(Outcome::Vote));
         }
         if let Some(input) = input {
@@ -278,7 +278,15 @@ impl Post {
     }
 }
 
-/// The collective part of a fence. Returns how many models are absent, the pairs that this one may ask for, and rank 0's `input`.
+/// How many models have exited without using MPI.
+#[derive(PartialEq)]
+enum Absence {
+    None,
+    Some,
+    All,
+}
+
+/// The collective part of a fence. Returns which models are absent, the pairs that this one may ask for, and rank 0's `input`.
 ///
 /// A model reads what rank 0 has put. It reads what the others have put only at a fence for which it has put something too, as
 /// the leader of each node does.
@@ -287,21 +295,22 @@ fn share_news(
     is_absent: bool,
     pairs: Pairs,
     input: Option<Recording>,
-) -> Result<(usize, Pairs, Option<Recording>)> {
+) -> Result<(Absence, Pairs, Option<Recording>)> {
     let (is_first, has_put) = (comm.rank() == 0, !pairs.is_empty());
-    let mut counts =
-        [is_absent, is_first && (has_put || input.is_some()), !is_first && has_put].map(usize::from);
-    comm.allreduce(InPlace, &mut counts, Operation::Sum)?;
-    let [absent, first_has_news, others_with_news] = counts;
-    let (mut news, input) = match first_has_news {
-        0 => (Pairs::new(), None),
-        _ => sharing::broadcast(comm, &(pairs.clone(), input), 0)?,
+    let mut any = [is_absent, !is_absent, !is_first && has_put].map(u64::from);
+    let own = (pairs.clone(), input);
+    let offer = (is_first && (has_put || own.1.is_some())).then_some((0, &own));
+    let (mut news, input) = sharing::heaviest(comm, offer, &mut any)?.unwrap_or_default();
+    let absence = match any {
+        [0, ..] => Absence::None,
+        [_, 0, _] => Absence::All,
+        _ => Absence::Some,
     };
-    if others_with_news > 0 {
+    if let [.., 1] = any {
         let members = sharing::ranks_where(comm, has_put)?;
         if has_put {
             news = sharing::gather_among(comm, &members, pairs)?.concat();
         }
     }
-    Ok((absent, news, input))
+    Ok((absence, news, input))
 }

@@ -105,8 +105,6 @@ pub fn note(reason: &mut Option<Reason>, other: Reason) {
 
 /// Gives all keepers the likeliest cause that any knows. All of them call it.
 pub fn share(comm: &Communicator, cause: &mut Option<Reason>) -> Result {
-    if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
-        *cause = sharing::broadcast(comm, cause, witness)?;
-    }
+    *cause = sharing::heaviest(comm, cause.as_ref().map(|it| (it.kind as u8, it)), &mut [])?;
     Ok(())
 }

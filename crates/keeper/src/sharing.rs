@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use shoal::{Communicator, InPlace, Operation, Rank};
 
 use crate::Result;
+use crate::election::{Offer, elect};
 
 const NONCE_BYTES: usize = 12;
 const TAG: shoal::Tag = 1;
@@ -26,14 +27,20 @@ fn open<T: DeserializeOwned>(key: [u8; 16], bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(&Aes128Gcm::new(&key.into()).decrypt(nonce.into(), sealed).ok()?).ok()
 }
 
+/// Gives every rank the value of the lowest rank that offers the greatest weight, and the greatest of each of the `facts`.
+pub fn heaviest<T: Serialize + DeserializeOwned>(
+    comm: &Communicator,
+    offer: Option<(u8, &T)>,
+    facts: &mut [u64],
+) -> Result<Option<T>> {
+    let offer = offer.map(|(weight, value)| Offer { weight, bytes: seal(comm.sealing_key(), value) });
+    let winner = elect(comm, offer, facts)?;
+    Ok(winner.map(|(_, bytes)| open(comm.sealing_key(), &bytes).expect("a keeper has sealed it")))
+}
+
 /// Gives every rank the `value` of `root`. The others' are not read.
 pub fn broadcast<T: Serialize + DeserializeOwned>(comm: &Communicator, value: &T, root: Rank) -> Result<T> {
-    let mut bytes = if comm.rank() == root { seal(comm.sealing_key(), value) } else { Vec::new() };
-    let mut length = [bytes.len()];
-    comm.broadcast(&mut length, root)?;
-    bytes.resize(length[0], 0);
-    comm.broadcast(&mut bytes, root)?;
-    Ok(open(comm.sealing_key(), &bytes).expect("a keeper has sealed it"))
+    Ok(heaviest(comm, (comm.rank() == root).then_some((0, value)), &mut [])?.expect("the root offers it"))
 }
 
 /// Sends `value` to a rank that calls [`receive`].
@@ -44,11 +51,14 @@ pub fn send(comm: &Communicator, value: &impl Serialize, to: Rank) -> Result {
 }
 
 pub fn receive<T: DeserializeOwned>(comm: &Communicator, from: Rank) -> Result<T> {
+    Ok(open(comm.sealing_key(), &receive_bytes(comm, from)?).expect("a keeper has sealed it"))
+}
+
+fn receive_bytes(comm: &Communicator, from: Rank) -> shoal::Result<Vec<u8>> {
     let mut length = [0usize];
     comm.receive(&mut length, from, TAG)?;
     let mut bytes = vec![0u8; length[0]];
-    comm.receive(&mut bytes, from, TAG)?;
-    Ok(open(comm.sealing_key(), &bytes).expect("a keeper has sealed it"))
+    comm.receive(&mut bytes, from, TAG).map(|_| bytes)
 }
 
 /// Sends and receives at once.
@@ -58,11 +68,13 @@ fn exchange<T: Serialize + DeserializeOwned>(
     to: Rank,
     from: Rank,
 ) -> Result<Vec<T>> {
-    let (sent, mut length) = (seal(comm.sealing_key(), &values), [0usize]);
-    comm.exchange(&[sent.len()], to, &mut length, from, TAG)?;
-    let mut bytes = vec![0u8; length[0]];
-    comm.exchange(&sent, to, &mut bytes, from, TAG)?;
-    Ok(open(comm.sealing_key(), &bytes).expect("a keeper has sealed it"))
+    let sent = seal(comm.sealing_key(), &values);
+    let (length, mut received) = ([sent.len()], Vec::new());
+    comm.scope(|scope| {
+        let _ = (scope.send(&length, to, TAG)?, scope.send(&sent, to, TAG)?);
+        receive_bytes(comm, from).map(|bytes| received = bytes)
+    })?;
+    Ok(open(comm.sealing_key(), &received).expect("a keeper has sealed it"))
 }
 
 /// The ranks that something `holds` of, in order. All ranks call it, and it takes a bit for each.
@@ -122,13 +134,6 @@ pub fn catch_up<T: Serialize + DeserializeOwned>(
         }
     }
     Ok(())
-}
-
-/// The lowest rank with the greatest `weight`, unless all have 0.
-pub fn heaviest(comm: &Communicator, weight: u32) -> Result<Option<Rank>> {
-    let key =
-        comm.allreduce_one(u64::from(weight) << 32 | u64::from(!(comm.rank() as u32)), Operation::Max)?;
-    Ok((key >> 32 > 0).then_some(!(key as u32) as Rank))
 }
 
 #[cfg(test)]

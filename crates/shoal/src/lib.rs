@@ -34,7 +34,7 @@ mod shm;
 
 pub use shoal_engine::{Backlog, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
-pub use shoal_plan::{Machine, Rank};
+pub use shoal_plan::{Layout, Machine, Rank};
 pub use shoal_transport::{control, directory, emulation};
 pub use shoal_wire::Envelope;
 

@@ -11,9 +11,9 @@ use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use shoal::Communicator;
 use shoal::init::settings::Resume;
 use shoal::link::shelf;
+use shoal::{Communicator, InPlace, Operation};
 use shoal_program::files::deeds::{Deeds, Origin};
 use shoal_program::files::manifest::{path_from, path_of};
 use shoal_program::files::setup::{format_at, refuse};
@@ -71,10 +71,10 @@ type Wishes = BTreeMap<PathBuf, Wish>;
 pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Result {
     let mut course = Record::<Course>::open(Course::NAME)?;
     let mut own = course.clone();
+    Aside::take()?.put_back(Newer::Goes).map_err(of_system)?;
+    // This is a barrier too.
     own.agree(comm)?;
     start.store.disk = own.programs_directory.clone().or(start.store.disk.take());
-    Aside::take()?.put_back(Newer::Goes).map_err(of_system)?;
-    comm.barrier()?;
     if comm.rank() == 0 {
         let roots = start.store.signposted().into_iter().chain(start.store.all_above([]));
         sweep(&start.store, roots, Newer::Goes).map_err(of_system)?;
@@ -368,20 +368,25 @@ impl Aside {
                 _ => {}
             }
         }
-        comm.barrier()?;
-        // The set-up empties such a file again, so it stays where it is, whatever another rank has added to it.
-        emptied.iter().try_for_each(|(path, root)| root.unlink(path)).map_err(of_system)?;
-        // Where ranks differ on a file, the earliest part counts.
-        for parts in [Part::Made..=Part::Missed, Part::Begun..=Part::Begun, Part::Extended..=Part::Found] {
+        // Where ranks differ on a file, the earliest part counts. A turn that no rank needs takes no barrier.
+        let turns = [Part::Made..=Part::Missed, Part::Begun..=Part::Begun, Part::Extended..=Part::Found];
+        let mut needs = vec![u8::from(!emptied.is_empty())];
+        needs.extend(turns.iter().map(|parts| u8::from(moves.iter().any(|it| parts.contains(&it.2)))));
+        comm.allreduce(InPlace, &mut needs, Operation::Max)?;
+        if needs[0] == 1 {
+            // The set-up empties such a file again, so it stays where it is, whatever another rank has added to it.
+            emptied.iter().try_for_each(|(path, root)| root.unlink(path)).map_err(of_system)?;
             comm.barrier()?;
+        }
+        for (parts, _) in turns.iter().zip(&needs[1..]).filter(|it| *it.1 == 1) {
             store.refresh(&folders_of(moves.iter().filter(|it| parts.contains(&it.2)).map(|it| it.0)));
             for (path, root, part) in moves.iter().filter(|it| parts.contains(&it.2)) {
                 if *part == Part::Made || root.find(path).is_some() {
                     root.hide(path, *part).map_err(|cause| of_system(cannot_keep(path, cause)))?;
                 }
             }
+            comm.barrier()?;
         }
-        comm.barrier()?;
         if comm.layout().local_of(comm.rank()) == 0 {
             let roots = store.all_above(&self.folders()).into_iter().filter(|it| store.has_used(it));
             self.folders.extend(folders_of(roots.flat_map(|it| it.hidden())).into_iter().map(Into::into));

@@ -21,7 +21,7 @@ use crate::ledger::{Ledger, Progress, Record};
 use crate::limits::{DISK_TURN, DYING_JOB_TIME};
 use crate::memory::Memory;
 use crate::run::{Run, choose_origin};
-use crate::{first_rank, share};
+use crate::{first_rank, heaviest, share};
 
 pub const DIRECTORY: &str = "SHOAL_CHECKPOINT_DIR";
 pub const RESUME: &str = "SHOAL_RESUME";
@@ -63,16 +63,16 @@ impl Course {
 
     /// Gives all the course that is furthest on, or else begins one. All ranks call it.
     pub fn agree(&mut self, comm: &Communicator) -> Result {
-        let own = [self.began_ns != 0, self.choice.is_some(), self.is_settled, self.has_stepped];
-        let own = own.into_iter().fold(0, |weight, it| weight >> 1 | u8::from(it) << 3);
-        let most = comm.allreduce_one(own, Operation::Max)?;
-        if most == 0 {
+        let stages = [self.began_ns != 0, self.choice.is_some(), self.is_settled, self.has_stepped];
+        let stage = stages.into_iter().fold(0, |weight, it| weight >> 1 | u8::from(it) << 3);
+        if stage == 0 {
             self.began_ns = shoal_program::files::stamp::now_ns();
             self.settings = [DIRECTORY, RESUME].map(env::var_os);
-            // Spares alone cannot know how far the job had come.
-            self.has_stepped = first_rank(comm, !comm.is_replacement())?.is_none();
+            // A spare's counts only if all are spares, who cannot know how far the job had come.
+            self.has_stepped = comm.is_replacement();
         }
-        *self = share(comm, self, first_rank(comm, own == most)?.expect("one has the most"))?;
+        let weight = stage << 1 | u8::from(stage == 0 && !comm.is_replacement());
+        *self = heaviest(comm, Some((weight, &*self)))?.expect("all ranks offer one");
         Ok(())
     }
 
@@ -89,11 +89,13 @@ impl Course {
         let mut images = memory.images().to_vec();
         let (progress, ledger): (Progress, Ledger) =
             (Record::read(Progress::NAME)?, Record::read(Ledger::NAME)?);
+        let has_saved = ledger.saved.or(ledger.pending).is_some();
         let mut known =
-            [progress.confirmed, ledger.saved.or(ledger.pending).is_some().into(), progress.has_met.into()];
+            [progress.confirmed, has_saved.into(), progress.has_met.into(), memory.latest_below(u64::MAX)];
         comm.allreduce(InPlace, &mut known, Operation::Max)?;
-        let [confirmed, has_saved, has_met] = known;
-        let mut has_checkpoint = Inventory::take(comm, &memory)?.is_some_and(|it| it.number >= confirmed);
+        let [confirmed, has_saved, has_met, newest] = known;
+        let mut has_checkpoint =
+            Inventory::take(comm, &memory, newest)?.is_some_and(|it| it.number >= confirmed);
         if !has_checkpoint
             && (confirmed + has_saved > 0 || self.origin().is_some() || self.has_stepped && has_met == 0)
         {
@@ -112,7 +114,8 @@ impl Course {
             has_checkpoint = label.is_some() || confirmed > 0;
         }
         let manifests = Vec::from_iter(images.iter().filter_map(manifest_of));
-        let is_blind = comm.allreduce_one(u8::from(manifests.len() < images.len()), Operation::Max)? == 1;
+        let has_any_image = newest > 0 || has_checkpoint;
+        let is_blind = has_any_image && first_rank(comm, manifests.len() < images.len())?.is_some();
         if let Some(origin) = self.origin().filter(|_| is_choosing) {
             self.check_idle(comm, disk.as_ref(), origin, manifests.first())?;
         }

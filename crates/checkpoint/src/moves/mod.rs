@@ -25,7 +25,7 @@ use self::survey::{Meter, own_node};
 use crate::checkpoints::Checkpoints;
 use crate::code::Code;
 use crate::error::Result;
-use crate::{announce, first_of, first_rank, share};
+use crate::{announce, first_of, first_rank, heaviest, share};
 
 const NAME: &str = "checkpoint-moves";
 
@@ -64,8 +64,8 @@ impl Mover {
         if link::pass() > 0 {
             let own = self.knowledge.judge.clock.as_micros() as u64;
             let latest = comm.allreduce_one(own, Operation::Max)?;
-            let teller = first_rank(comm, own == latest)?.expect("some rank has the latest");
-            let theirs = share(comm, &*self.knowledge, teller)?;
+            let offer = (own == latest).then_some((0, &*self.knowledge));
+            let theirs = heaviest(comm, offer)?.expect("some rank has the latest");
             self.knowledge.change(|own| *own = theirs)?;
         }
         Ok(())

@@ -158,14 +158,14 @@ impl<'job> Proof<'job> {
             .as_ref()
             .filter(|it| record.as_ref().is_some_and(|r| r.preface.origin == it.origin));
         let suspects = trial.map(|it| it.suspects.clone()).unwrap_or_default();
-        let flags = [proving == Proving::Off, proving == Proving::Rehearse].map(u32::from);
-        let mut most = [flags[0], flags[1], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
+        let is_resuming = link::pass() == 0 || lessons.is_resuming && link::was_on_purpose();
+        let flags = [proving == Proving::Off, proving == Proving::Rehearse, !is_resuming].map(u32::from);
+        let mut most = [flags[0], flags[1], flags[2], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
         comm.allreduce(InPlace, &mut most, Operation::Max)?;
-        let [is_off, is_asked, rehearsals, earlier_passes] = most;
+        let [is_off, is_asked, is_recovering, rehearsals, earlier_passes] = most;
         let is_on = is_off == 0;
         lessons.rehearsals = rehearsals;
-        let is_resuming = link::pass() == 0 || lessons.is_resuming && link::was_on_purpose();
-        lessons.is_resuming = image.is_some() && first_rank(comm, !is_resuming)?.is_none();
+        lessons.is_resuming = image.is_some() && is_recovering == 0;
 
         let mut proof = Self {
             comm: comm.clone(),
