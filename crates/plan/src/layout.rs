@@ -23,6 +23,8 @@ pub struct Layout {
     most_locals: usize,
     /// Whether each rank equals its sorted rank.
     is_block: bool,
+    /// Whether, moreover, no node but the last has fewer ranks than the fullest.
+    is_even: bool,
 }
 
 impl Layout {
@@ -54,7 +56,9 @@ impl Layout {
         } else {
             sort_by_node(node_of.slice(ranks), starts.clone())
         };
-        Self { node_of, by_node, starts, most_locals, is_block }
+        let is_even = is_block
+            && starts.iter().rev().nth(1).is_some_and(|&it| it as usize == (starts.len() - 2) * most_locals);
+        Self { node_of, by_node, starts, most_locals, is_block, is_even }
     }
 
     /// Nodes of the given sizes, each filled before the next.
@@ -80,6 +84,10 @@ impl Layout {
 
     /// The node of `rank`.
     pub fn node_of(&self, rank: Rank) -> Node {
+        // A search of the runs would be most of the time that a large job takes to choose a plan.
+        if self.is_even && !self.node_of.is_tabulated() && rank < self.size() {
+            return (rank as u32 / self.most_locals as u32) as Node;
+        }
         self.node_of.at(rank)
     }
 
@@ -135,6 +143,9 @@ impl Layout {
 
     /// The position of `rank` when all ranks are listed node by node.
     pub fn sorted_rank_of(&self, rank: Rank) -> usize {
+        if self.is_block && rank < self.size() {
+            return rank;
+        }
         self.by_node.search(self.sorted_ranks(self.node_of(rank)), rank).expect("a rank is on its node")
     }
 
