@@ -302,7 +302,14 @@ impl Object<'_> {
         // SAFETY: the table stays while the object is loaded.
         let names = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(first), bytes) };
         // A linker may let one name be the end of another.
-        names.windows(start.len()).any(|name| name.eq_ignore_ascii_case(start.as_bytes()))
+        let is_at = |address: usize| {
+            let name = names[address - names.as_ptr().addr()..].get(..start.len());
+            name.is_some_and(|name| name.eq_ignore_ascii_case(start.as_bytes()))
+        };
+        let initial = start.as_bytes()[0];
+        [initial.to_ascii_lowercase(), initial.to_ascii_uppercase()]
+            .iter()
+            .any(|it| occurrences(names, slice::from_ref(it)).any(is_at))
     }
 
     /// The places where the loader has stored the address of a function that it imports.

@@ -287,7 +287,7 @@ pub fn start_time(process: &str) -> Option<std::time::SystemTime> {
 /// The name of a process, which is named as in `/proc`. A node may hide root's processes, but the parent of Slurm's task is its daemon.
 pub fn name(process: &str) -> String {
     let is_slurms = || {
-        let task = std::env::var("SLURM_TASK_PID").unwrap_or_default();
+        let Ok(task) = std::env::var("SLURM_TASK_PID") else { return false };
         let own = lineage().map(|it| if it == "self" { std::process::id().to_string() } else { it });
         own.skip_while(|it| *it != task).nth(1).is_some_and(|daemon| daemon == process)
     };

@@ -4,7 +4,7 @@
 //! status is that of `tee`. And Open MPI's `mpirun` overlooks every death by a signal, if it is to let survivors go on.
 
 use std::str::FromStr;
-use std::{env, fs, thread};
+use std::{env, fs, mem, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_os::process::{lineage, name};
@@ -44,7 +44,10 @@ impl Task {
     ///
     /// Unless the process is known to be one of several ranks, it may be but one of many things that its task runs.
     pub fn find(has_siblings: bool) -> Option<Self> {
-        let (task, daemon) = task_and_daemon().filter(|_| !crate::link::is_kept())?;
+        if crate::link::is_kept() {
+            return None;
+        }
+        let (task, daemon) = task_and_daemon()?;
         let is_wrapper = task != "self" && name(&task) != SHIELD;
         let (is_piped, needs_filter) = (is_wrapper && is_piped_within(&task), is_wrapper && !has_siblings);
         if needs_filter && (!is_piped || is_incidental(&task, &daemon)) {
@@ -110,7 +113,7 @@ pub(super) fn is_innermost() -> bool {
 }
 
 fn task_and_daemon() -> Option<(String, String)> {
-    let mut generations = lineage().zip(lineage().skip(1));
+    let mut generations = lineage().skip(1).scan("self".to_owned(), |child, parent| Some((mem::replace(child, parent.clone()), parent)));
     generations
         .find(|(_, parent)| DAEMONS.contains(&&*name(parent)))
         .filter(|(task, _)| is_of_this_rank(task))
