@@ -70,6 +70,8 @@ impl Births {
             births.require_alike(&format!("rank {} was lost as it started", !lost[0]))?;
         }
         let circle = births.gather_circle(comm, difference)?;
+        // The first meeting counts once any keeper has finished it, so all must have their circles by then.
+        comm.barrier()?;
         Ok((births, circle))
     }
 

@@ -103,8 +103,8 @@ pub fn note(reason: &mut Option<Reason>, other: Reason) {
     }
 }
 
-/// Gives all keepers the likeliest cause that any knows. All of them call it.
-pub fn share(comm: &Communicator, cause: &mut Option<Reason>) -> Result {
-    *cause = sharing::heaviest(comm, cause.as_ref().map(|it| (it.kind as u8, it)), &mut [])?;
+/// Gives all keepers the likeliest cause that any knows, and the greatest of each of the `facts`. All of them call it.
+pub fn share(comm: &Communicator, cause: &mut Option<Reason>, facts: &mut [u64]) -> Result {
+    *cause = sharing::heaviest(comm, cause.as_ref().map(|it| (it.kind as u8, it)), facts)?;
     Ok(())
 }

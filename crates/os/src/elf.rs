@@ -303,13 +303,13 @@ impl Object<'_> {
         let names = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(first), bytes) };
         // A linker may let one name be the end of another.
         let is_at = |address: usize| {
-            let name = names[address - names.as_ptr().addr()..].get(..start.len());
+            let name = names[address - first..].get(..start.len());
             name.is_some_and(|name| name.eq_ignore_ascii_case(start.as_bytes()))
         };
         let initial = start.as_bytes()[0];
         [initial.to_ascii_lowercase(), initial.to_ascii_uppercase()]
             .iter()
-            .any(|it| occurrences(names, slice::from_ref(it)).any(is_at))
+            .any(|it| occurrences(first..first + bytes, slice::from_ref(it)).any(is_at))
     }
 
     /// The places where the loader has stored the address of a function that it imports.

@@ -86,14 +86,15 @@ impl Course {
             self.choice = share(comm, &chooser.map(|disk| choose_origin(disk, resume)).transpose()?, 0)?;
         }
         let mut memory = Memory::open()?;
-        let mut images = memory.images().to_vec();
         let (progress, ledger): (Progress, Ledger) =
             (Record::read(Progress::NAME)?, Record::read(Ledger::NAME)?);
         let has_saved = ledger.saved.or(ledger.pending).is_some();
-        let mut known =
-            [progress.confirmed, has_saved.into(), progress.has_met.into(), memory.latest_below(u64::MAX)];
+        let mut manifests = Vec::from_iter(memory.images().iter().filter_map(manifest_of));
+        let flags = [has_saved, progress.has_met, manifests.len() < memory.images().len()].map(u64::from);
+        let mut known = [progress.confirmed, memory.latest_below(u64::MAX), flags[0], flags[1], flags[2]];
         comm.allreduce(InPlace, &mut known, Operation::Max)?;
-        let [confirmed, has_saved, has_met, newest] = known;
+        let [confirmed, newest, has_saved, has_met, any_lacks_list] = known;
+        let mut is_blind = any_lacks_list == 1;
         let mut has_checkpoint =
             Inventory::take(comm, &memory, newest)?.is_some_and(|it| it.number >= confirmed);
         if !has_checkpoint
@@ -107,15 +108,16 @@ impl Course {
             };
             let label =
                 share(comm, &disk.as_ref().filter(|_| comm.rank() == 0).map_or(Ok(None), latest)?, 0)?;
+            let mut lacks_list = false;
             if let Some((disk, label)) = disk.as_ref().zip(label) {
-                images.push(crate::checkpoints::read_own(disk, label, comm, &mut memory)?);
+                let own = manifest_of(&crate::checkpoints::read_own(disk, label, comm, &mut memory)?);
+                lacks_list = own.is_none();
+                manifests.extend(own);
             }
+            is_blind |= label.is_some() && first_rank(comm, lacks_list)?.is_some();
             // A job that has lost its checkpoint fails, but only once its set-up has run.
             has_checkpoint = label.is_some() || confirmed > 0;
         }
-        let manifests = Vec::from_iter(images.iter().filter_map(manifest_of));
-        let has_any_image = newest > 0 || has_checkpoint;
-        let is_blind = has_any_image && first_rank(comm, manifests.len() < images.len())?.is_some();
         if let Some(origin) = self.origin().filter(|_| is_choosing) {
             self.check_idle(comm, disk.as_ref(), origin, manifests.first())?;
         }

@@ -113,7 +113,9 @@ pub(super) fn is_innermost() -> bool {
 }
 
 fn task_and_daemon() -> Option<(String, String)> {
-    let mut generations = lineage().skip(1).scan("self".to_owned(), |child, parent| Some((mem::replace(child, parent.clone()), parent)));
+    let mut generations = lineage()
+        .skip(1)
+        .scan("self".to_owned(), |child, parent| Some((mem::replace(child, parent.clone()), parent)));
     generations
         .find(|(_, parent)| DAEMONS.contains(&&*name(parent)))
         .filter(|(task, _)| is_of_this_rank(task))
