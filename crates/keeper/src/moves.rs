@@ -137,7 +137,8 @@ impl<'job> Keeper<'job> {
             let cause = &mut self.cause;
             let prospect = self.post.during(None, || {
                 // Only the models that leave may have got to say why the pass ends.
-                let prospect = reason::share(&all, cause).and_then(|()| prepare(&all, part, has_lost, hooks));
+                let prospect =
+                    reason::share(&all, cause, &mut []).and_then(|()| prepare(&all, part, has_lost, hooks));
                 prospect.inspect_err(|_| all.revoke())
             });
             let (failures, loss) =
