@@ -47,6 +47,8 @@ pub struct FailureDetector {
     /// The clock at the end of the latest pause, and of the latest that was long enough to be a suspension.
     resumed_at: Option<Duration>,
     woke_at: Option<Duration>,
+    /// For how long the node had run by the end of that suspension.
+    awake_on_waking: Duration,
     /// What the clock has left out of that suspension, and of all suspensions.
     slept: Duration,
     suspended: Duration,
@@ -58,6 +60,8 @@ pub struct FailureDetector {
     outage_at: Option<Duration>,
     /// For each node that has lately been unheard together with a majority, the last tick at which it was.
     lulls: BTreeMap<Node, Duration>,
+    /// The silent nodes that were stuck on this one, each with whether that link has been seen to work since.
+    stuck_here: BTreeMap<Node, bool>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
@@ -97,6 +101,8 @@ struct Heard {
     uncounted_ms: u64,
     /// Age that was left out at first, and counts now that the node has had time to be heard.
     made_up_ms: u64,
+    /// Age that does not count, since the heartbeat [was old already](FailureDetector::date_partition) when a partition began.
+    excused_ms: Option<u64>,
     /// The heartbeat arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
     work: Work,
@@ -139,7 +145,7 @@ pub struct Listing {
 }
 
 /// How much longer a heartbeat takes to cross this job than one of a few nodes.
-fn time_to_cross(job: &JobMap) -> Duration {
+pub fn time_to_cross(job: &JobMap) -> Duration {
     GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2()
 }
 
@@ -167,12 +173,14 @@ impl FailureDetector {
             long_pause_at: None,
             resumed_at: None,
             woke_at: None,
+            awake_on_waking: Duration::ZERO,
             slept: Duration::ZERO,
             suspended: Duration::ZERO,
             arrears: Duration::ZERO,
             doubted_since: None,
             outage_at: None,
             lulls: BTreeMap::new(),
+            stuck_here: BTreeMap::new(),
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             gateway: None,
@@ -276,8 +284,10 @@ impl FailureDetector {
         vitals: &[Vitals],
         reports: &[Report],
     ) {
-        self.make_up_for_suspensions(job, clock);
+        self.make_up_for_suspensions(job);
+        self.date_partition(job, clock);
         self.note_outage(job, clock);
+        self.note_who_is_stuck_here(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         let mut stalls = Vec::new();
         for (local, process) in job.own().enumerate() {
@@ -291,13 +301,14 @@ impl FailureDetector {
             }
             let own_stall =
                 reports[local].stall.filter(|it| it.node < job.nodes() && !self.beats[local].has_path);
-            let own_stall = own_stall.and_then(|Stall { node, time, .. }| {
+            let own_stall = own_stall.and_then(|Stall { node, time, is_damaged }| {
                 // A stopped process no longer updates its report. The other node's silence is no news to anybody.
                 let total = time + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
                 let is_news = self.status.stuck.contains(local) || time >= self.silence(node, clock) + QUIET;
-                (time >= LISTED_STALL && is_news).then_some(total)
+                (time >= LISTED_STALL && is_news).then_some((total, if is_damaged { job.node } else { node }))
             });
-            stalls.extend(own_stall.max(self.isolation.stuck_for).map(|time| (local, time)));
+            let isolation = self.isolation.stuck_for.map(|time| (time, job.node));
+            stalls.extend(own_stall.into_iter().chain(isolation).map(|(time, node)| (local, time, node)));
             if reports[local].phase == Phase::Working {
                 work = work.min(if is_quiet { Work::after(job, silence) } else { Work::GoesOn });
             } else if !job.spares.contains(process) || reports[local].is_recruited {
@@ -320,12 +331,14 @@ impl FailureDetector {
         let mut status = Status::new(own.counter, &quiet);
         if let Some(longest) = stalls.iter().map(|it| it.1).max() {
             status.stuck = stalls.iter().map(|it| it.0).collect();
+            status.stuck_on = stalls.iter().map(|it| it.2).collect();
             status.stuck_at = i64::from(own.counter) - (millis(longest) / millis(TICK)).cast_signed();
         }
         if work != Work::Done {
             status.finalizing = finalizing.into_iter().collect();
         }
         status.recruits = self.failure_log.recruited.within(job.own()).len();
+        status.freed = self.stuck_here.iter().filter(|(_, is_freed)| **is_freed).map(|it| *it.0).collect();
         status.gateway = self.gateway;
         status.is_watched = is_watched;
         self.status.update(status, job.own().len());
@@ -373,7 +386,7 @@ impl FailureDetector {
         if length <= LONGEST_GAP {
             return;
         }
-        (self.woke_at, self.slept) = (Some(clock), length - LONGEST_GAP);
+        (self.woke_at, self.awake_on_waking, self.slept) = (Some(clock), self.awake, length - LONGEST_GAP);
         self.suspended += self.slept;
         // After a longer suspension no error could be in time, and the rest of a suspended job gets the full
         // timeout.
@@ -382,10 +395,10 @@ impl FailureDetector {
     }
 
     /// A short suspension of this node must not put off the error for another. So it counts against those that are still
-    /// unheard when they would be suspects anyway, and when their heartbeats have had time to cross a large job.
-    fn make_up_for_suspensions(&mut self, job: &JobMap, clock: Duration) {
+    /// unheard when it has listened for as long as makes them suspects anyway, and as their heartbeats take to cross a large job.
+    fn make_up_for_suspensions(&mut self, job: &JobMap) {
         let timeout = SUSPICION + time_to_cross(job);
-        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + timeout) {
+        if self.arrears.is_zero() || self.awake < self.awake_on_waking + timeout {
             return;
         }
         let (arrears_ms, woke_ms) =
@@ -398,11 +411,62 @@ impl FailureDetector {
         }
     }
 
+    /// When a cut begins, the heartbeats from its far side are as old as gossip has made them, and no later ones can follow. So
+    /// nodes that fall silent together count from the last that was heard of any.
+    fn date_partition(&mut self, job: &JobMap, clock: Duration) {
+        let most_ms = millis(lull(job) - LULL);
+        if most_ms == 0 || !self.suspects_a_partition(job, clock) {
+            return;
+        }
+        let suspects = self.suspects(clock);
+        let silences = suspects.below(job.nodes()).map(|node| self.heard[node].silence_ms(clock));
+        let least_ms = silences.min().expect("there are suspects");
+        for node in suspects.below(job.nodes()) {
+            let silence_ms = self.heard[node].silence_ms(clock);
+            // By now all that fell silent with it are suspects.
+            if silence_ms >= millis(SUSPICION) + most_ms {
+                self.heard[node].excused_ms.get_or_insert(most_ms.min(silence_ms - least_ms));
+            }
+        }
+    }
+
+    /// Whether over a sixteenth of the nodes are suspects.
+    pub fn suspects_a_partition(&self, job: &JobMap, clock: Duration) -> bool {
+        16 * self.suspects(clock).len() > job.nodes()
+    }
+
+    /// Whether this node is at work and sure of its place, and hears every process as promptly as gossip allows.
+    pub fn is_all_well(&self, job: &JobMap, clock: Duration) -> bool {
+        self.heard[job.node].work == Work::GoesOn
+            && !self.is_unheard_since_waking()
+            && self.silent(job, clock, lull(job)).is_empty()
+    }
+
     /// Takes how long ago data last passed on the link on which a process of this node is stuck. If it has stopped since,
     /// it cannot say so itself.
     pub fn note_pass(&mut self, local: usize, age: Duration, clock: Duration) {
         let beat = &mut self.beats[local];
         beat.has_path |= clock >= beat.seen_at + age.max(SHORTEST_PAUSE);
+    }
+
+    fn note_who_is_stuck_here(&mut self, job: &JobMap, clock: Duration) {
+        let names_this =
+            |node: &Node| self.heard[*node].status.as_ref().is_some_and(|it| it.stuck_on.contains(job.node));
+        let silent = self.silent_nodes(clock, lull(job));
+        let nodes = silent.below(job.nodes()).filter(names_this);
+        self.stuck_here = nodes.map(|node| (node, self.stuck_here.get(&node) == Some(&true))).collect();
+    }
+
+    /// Like [`note_pass`](Self::note_pass), for the links on which silent nodes were stuck with this one.
+    pub fn note_passes_to_the_silent(
+        &mut self,
+        age_of_pass: impl Fn(Node) -> Option<Duration>,
+        clock: Duration,
+    ) {
+        for (&node, is_freed) in &mut self.stuck_here {
+            let silence = Duration::from_millis(self.heard[node].silence_ms(clock));
+            *is_freed |= age_of_pass(node).is_some_and(|age| age + SHORTEST_PAUSE <= silence);
+        }
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {
@@ -431,7 +495,7 @@ impl FailureDetector {
 
     /// The processes on other nodes that would be suspects, if this node's suspensions counted in full.
     pub fn unheard(&self, job: &JobMap, clock: Duration) -> RangeSet {
-        let age_ms = |node: Node| millis(self.silence(node, clock)) + self.heard[node].uncounted_ms;
+        let age_ms = |node: Node| self.heard[node].age_ms(clock);
         job.on_all(
             &(0..job.nodes()).filter(|&it| it != job.node && age_ms(it) >= millis(SUSPICION)).collect(),
         )
@@ -494,10 +558,10 @@ impl FailureDetector {
     }
 
     pub fn heartbeat(&self, job: &JobMap, node: Node, clock: Duration) -> Heartbeat {
-        let heard @ Heard { counter, uncounted_ms, work, version, .. } = &self.heard[node];
+        let heard @ Heard { counter, work, version, .. } = &self.heard[node];
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
-            age: ((heard.silence_ms(clock) + uncounted_ms) / AGE_UNIT_MS) as u32,
+            age: (heard.age_ms(clock) / AGE_UNIT_MS) as u32,
             mark: u64::from(*version) << 2 | *work as u64,
         }
     }
@@ -535,6 +599,7 @@ impl FailureDetector {
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
+            heard.excused_ms = None;
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) = ((heartbeat.mark >> 2) as u32, heartbeat.work());
             if heard.version == 0 {
@@ -588,7 +653,7 @@ impl FailureDetector {
     /// The age of a node's latest heartbeat, with this node's pauses in full. The answer that brought it may have lain in the queue,
     /// so it is no younger than the last ping that was answered.
     pub fn true_age(&self, job: &JobMap, node: Node, clock: Duration) -> Duration {
-        let age = self.silence(node, clock) + Duration::from_millis(self.heard[node].uncounted_ms);
+        let age = Duration::from_millis(self.heard[node].age_ms(clock));
         if node == job.node { age } else { age.max(clock - self.answered_ping_at) }
     }
 
@@ -625,12 +690,8 @@ impl FailureDetector {
 
     fn silent_nodes(&self, clock: Duration, limit: Duration) -> RangeSet {
         let (clock_ms, limit_ms) = (millis(clock), millis(limit));
-        self.heard
-            .iter()
-            .enumerate()
-            .filter(|(_, heard)| heard.at_ms + limit_ms <= clock_ms + heard.made_up_ms)
-            .map(|(node, _)| node)
-            .collect()
+        let is_silent = |(_, heard): &(_, &Heard)| heard.silence_at(clock_ms) >= limit_ms;
+        self.heard.iter().enumerate().filter(is_silent).map(|(node, _)| node).collect()
     }
 
     /// The processes that have been silent for `limit`, with or without their nodes, and have not failed.
@@ -638,7 +699,7 @@ impl FailureDetector {
         let mut ranges = Vec::new();
         let (clock_ms, limit_ms) = (millis(clock), millis(limit));
         for (node, heard) in self.heard.iter().enumerate().filter(|_| job.timeouts) {
-            let silence_ms = clock_ms - heard.at_ms + heard.made_up_ms;
+            let silence_ms = heard.silence_at(clock_ms);
             if silence_ms >= limit_ms {
                 ranges.push(job.on(node));
             } else if let Some(status) = &heard.status
@@ -658,12 +719,16 @@ impl FailureDetector {
 
     /// The processes that are quiet, and have been [stuck](Status::stuck) or quiet for so long that an error is due.
     pub fn silent_since_stuck(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let has_freed = |far_end: Node, node| {
+            self.heard[far_end].status.as_ref().is_some_and(|it| it.freed.contains(node))
+        };
         let mut overdue = RangeSet::EMPTY;
         for (node, heard) in self.heard.iter().enumerate() {
             if let Some(status) =
                 heard.status.as_ref().filter(|it| it.version == heard.version && !it.stuck.is_empty())
                 && let Ok(ticks) = u32::try_from(i64::from(heard.counter).saturating_sub(status.stuck_at))
                 && TICK * ticks + self.silence(node, clock) >= STALL_AND_SILENCE
+                && !status.stuck_on.below(job.nodes()).all(|far_end| has_freed(far_end, node))
             {
                 let on = job.on(node);
                 overdue.add(&status.stuck.below(on.len()).map(|local| on.start + local).collect());
@@ -802,7 +867,16 @@ impl Heartbeat {
 
 impl Heard {
     fn silence_ms(&self, clock: Duration) -> u64 {
-        millis(clock) - self.at_ms + self.made_up_ms
+        self.silence_at(millis(clock))
+    }
+
+    fn silence_at(&self, clock_ms: u64) -> u64 {
+        clock_ms - self.at_ms + self.made_up_ms - self.excused_ms.unwrap_or(0)
+    }
+
+    /// The heartbeat's true age.
+    fn age_ms(&self, clock: Duration) -> u64 {
+        millis(clock) - self.at_ms + self.made_up_ms + self.uncounted_ms
     }
 
     fn confirm(&mut self) {

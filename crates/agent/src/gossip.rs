@@ -66,12 +66,20 @@ pub struct Pong {
 }
 
 impl Ping {
+    pub fn is_routine(&self) -> bool {
+        self.error_broadcasts.is_empty() && !self.wants_ping
+    }
+
     pub fn for_news_only(self) -> Self {
         Self { wants_heartbeats: false, ..self }
     }
 }
 
 impl Pong {
+    pub fn is_routine(&self) -> bool {
+        self.taken.is_empty() && self.statuses.is_empty()
+    }
+
     pub fn without_heartbeats(self) -> Self {
         Self { heartbeats: Vec::new(), ..self }
     }
@@ -301,6 +309,10 @@ impl Gossip {
         knowledge.failure_log_digest != detector.digest() && !knowledge.is_finished
     }
 
+    pub fn ask_for_heartbeats(&self, context: &mut Context, node: Node) {
+        self.ping(context, node, PingPurpose::Heartbeats);
+    }
+
     fn ping(&self, context: &mut Context, node: Node, purpose: PingPurpose) {
         let Context { job, clock, detector, .. } = context;
         // Many errors make a packet that some links do not pass. That must hold up neither a heartbeat nor
@@ -368,7 +380,7 @@ impl Gossip {
             self.last_contact = Some(from);
         }
         if wants_ping {
-            self.ping(context, from, PingPurpose::Heartbeats);
+            self.ask_for_heartbeats(context, from);
         }
         let mut taken = self.take_offers(context, from, error_broadcasts);
         let parts = if wants_heartbeats {

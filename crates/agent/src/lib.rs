@@ -12,6 +12,8 @@
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
 //! | [`isolation`] | Can this node exchange data with any other? |
 //! | [`gossip`] | How do heartbeats, the failure log and errors reach every node? |
+//! | [`returns`] | How do all hear in time that a long silence has ended? |
+//! | [`routine`] | Which runs and wake-ups does a healthy job not need? |
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
 //! | [`agreement`] | Who is in the next communicator? |
@@ -30,6 +32,8 @@ mod isolation;
 mod lease;
 mod limits;
 mod packet;
+mod returns;
+mod routine;
 mod stall_queries;
 mod status;
 #[cfg(test)]
@@ -60,9 +64,10 @@ pub use self::limits::{
     ANSWER_DEADLINE, ERROR_BROADCAST_LIFE, ERROR_BROADCASTS, LEASE_TERM, LONGEST_LEASE, OUTAGE_DEADLINE,
     SILENCE_FOUND,
 };
-use self::limits::{DIRECT_VOTERS, LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
+use self::limits::{DIRECT_VOTERS, LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, SUSPICION, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
+use self::returns::Returns;
 use self::stall_queries::StallQueries;
 
 /// What an agent is told of its job.
@@ -113,9 +118,20 @@ pub struct Actions {
     /// Datagrams for other nodes' agents.
     pub packets: Vec<(Node, Vec<u8>)>,
     /// The view to publish to the node's ranks, if it has changed.
-    pub view: Option<Vec<u8>>,
+    pub view: Option<NewView>,
     /// When the next run is due if nothing arrives before.
     pub next_tick: Duration,
+    /// The run has only traded heartbeats. It need not be saved, and has nothing new for leases or channels.
+    pub is_routine: bool,
+}
+
+/// A view that differs from the last.
+#[derive(Debug)]
+pub struct NewView {
+    /// The encoded [`View`].
+    pub bytes: Vec<u8>,
+    /// The processes that must be woken for it, by index on the node.
+    pub concerned: RangeSet,
 }
 
 /// One node's failure detection, gossip and agreements, as a state machine with no I/O, thread or clock.
@@ -132,6 +148,8 @@ pub struct Agent {
     datagrams: Vec<(Node, Packet)>,
     assembly: Assembly,
     published: Option<View>,
+    /// Whether the runs before the next tick may be [`routine`].
+    is_at_rest: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -146,6 +164,7 @@ struct State {
     bereaved_at: Duration,
     detector: FailureDetector,
     gossip: Gossip,
+    returns: Returns,
     stall_queries: StallQueries,
     agreements: Agreements,
     held_news: HeldNews,
@@ -197,6 +216,7 @@ impl Agent {
             bereaved_at: Duration::ZERO,
             detector: FailureDetector::new(&job),
             gossip: Gossip::default(),
+            returns: Returns::default(),
             stall_queries: StallQueries::default(),
             agreements: Agreements::default(),
             held_news: HeldNews::default(),
@@ -217,6 +237,7 @@ impl Agent {
             datagrams: Vec::new(),
             assembly: Assembly::default(),
             published: None,
+            is_at_rest: false,
         }
     }
 
@@ -270,6 +291,7 @@ impl Agent {
                 self.state.detector.note_pass(local, age, self.state.clock);
             }
         }
+        self.state.detector.note_passes_to_the_silent(age_of_pass, self.state.clock);
     }
 
     /// For each node, its silence if that explains why data for it is stuck. A node that is cut off takes no heartbeats, so it cannot tell.
@@ -294,7 +316,7 @@ impl Agent {
 
     /// Whether over a sixteenth of the nodes are suspects.
     pub fn suspects_a_partition(&self) -> bool {
-        16 * self.state.detector.suspects(self.state.clock).len() > self.job.nodes()
+        self.state.detector.suspects_a_partition(&self.job, self.state.clock)
     }
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
@@ -377,14 +399,17 @@ impl Agent {
             self.assembly.take(from, packet, now, &mut inbox);
         }
         if !self.catch_up(&inbox) {
-            return Actions { packets: Vec::new(), view: None, next_tick: now + TICK };
+            return Actions { packets: Vec::new(), view: None, next_tick: now + TICK, is_routine: false };
         }
         let is_tick = self.advance_clock(now);
+        if !is_tick && self.is_routine(&inbox, vitals) {
+            return self.run_routine(now, inbox);
+        }
         let Self { job, state, reports, attendance, applications, .. } = self;
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
-        let State { clock, bereaved_at, detector, gossip, stall_queries, agreements, .. } = state;
+        let State { clock, bereaved_at, detector, gossip, returns, stall_queries, agreements, .. } = state;
         let mut context =
             Context { job, clock: *clock, reports, attendance, detector, outbox: Outbox::default() };
         let has_deaths = context.record_deaths(vitals);
@@ -420,6 +445,12 @@ impl Agent {
                     Some((_, Body::Agreement(..) | Body::Bundle(_))) if is_cut_off && from != job.node => {}
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
+                    Some((author, Body::Returned(processes))) => {
+                        let unheard = context.detector.silent(job, *clock, SUSPICION);
+                        if !unheard.intersection(&processes).is_empty() {
+                            gossip.ask_for_heartbeats(&mut context, author.node);
+                        }
+                    }
                     Some((author, Body::Revocations(offers))) => {
                         gossip.take_offers(&context, author.node, offers);
                     }
@@ -451,10 +482,13 @@ impl Agent {
             gossip.tick(&mut context);
         }
         gossip.push_news(&mut context);
+        returns.spread(&mut context);
         let due = context.outbox.due;
         let packets = context.outbox.encode();
         let next_tick = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
-        Actions { packets, view: self.new_view(), next_tick: next_tick.min(self.next_tick(now)) }
+        let view = self.new_view();
+        self.is_at_rest = due.is_none() && self.has_nothing_amiss();
+        Actions { packets, view, next_tick: next_tick.min(self.next_tick(now)), is_routine: false }
     }
 
     /// Whether the node may act. A newcomer may not until it has a failure log that admits it.
@@ -491,7 +525,7 @@ impl Agent {
         Duration::from_nanos((after.as_nanos() as u64 / period_ns + 1) * period_ns)
     }
 
-    fn new_view(&mut self) -> Option<Vec<u8>> {
+    fn new_view(&mut self) -> Option<NewView> {
         let Self {
             job,
             state: State { clock, detector, gossip, stall_queries, agreements, held_news, left_out, .. },
@@ -522,7 +556,14 @@ impl Agent {
             view.decisions.clear();
         }
         held_news.withhold(&mut view, (job, detector, *clock), reports);
-        (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
+        if self.published.as_ref() == Some(&view) {
+            return None;
+        }
+        let concerned = match self.published.take() {
+            Some(old) => view.concerns(old, job.own().start, reports),
+            None => (0..reports.len()).into(),
+        };
+        Some(NewView { bytes: encode(self.published.insert(view)), concerned })
     }
 }
 

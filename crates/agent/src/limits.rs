@@ -131,6 +131,8 @@ pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 pub const NEWS_RETRIES: u32 = 4;
 /// Pings that carry news out of turn: so many a second, and so many at once.
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
+/// How often a node tells all its neighbours of silences that have ended. News crosses 1,000 nodes in five hops.
+pub const RETURN_RATE: Rate = Rate { per_second: 10, burst: 1 };
 /// Beyond [`NEWS_RATE`], a node that has taken all errors so far is sent the next, while fewer than so many
 /// answers are awaited.
 pub const NEWS_WINDOW: usize = table(32, 2);

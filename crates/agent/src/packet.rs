@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
+use shoal_wire::RangeSet;
 
 use super::JobMap;
 use super::agreement::Message;
@@ -36,6 +37,16 @@ impl Packet {
         };
         is_idle && self.failure_log.is_none() && !matches!(self.route, Route::To(_))
     }
+
+    /// Whether the packet only asks for heartbeats, or brings them.
+    pub fn is_routine(&self) -> bool {
+        let has_no_news = match &self.body {
+            Body::Ping(ping) => ping.is_routine(),
+            Body::Pong(pong) => pong.is_routine(),
+            _ => false,
+        };
+        has_no_news && self.failure_log.is_none() && matches!(self.route, Route::Direct)
+    }
 }
 
 /// A packet may go round a broken link by way of one other node.
@@ -61,6 +72,8 @@ pub enum Body {
     Outline(Outline),
     /// For a node that the sender does not hear, so there is no answer.
     Revocations(Vec<Offer>),
+    /// The sender has heard these processes [again](super::returns).
+    Returned(RangeSet),
 }
 
 /// What one run of the agent sends, and when it wants the next.

@@ -31,7 +31,7 @@ pub struct StallQueries {
     received: Vec<(StallQuery, Duration)>,
     /// When the queries that are shown go to the back of that queue.
     turn_ends: Duration,
-    /// What the view shows of `received`. It changes only at ticks, since every change wakes all the node's
+    /// What the view shows of `received`. It changes only at ticks, since a change may wake all the node's
     /// ranks.
     shown: Vec<StallQuery>,
     budget: Budget,
@@ -66,19 +66,11 @@ impl StallQueries {
 
     /// A node that asks about a collective asks its own members too. So it needs no relay to bring it the same question.
     pub fn note_what_is_known(&mut self, context: &Context, node: Node, theirs: &[StallQuery]) {
-        let is_known = |ours: &StallQuery| {
-            theirs.iter().any(|it| match (&it.topic, &ours.topic) {
-                (Topic::Collective(a), Topic::Collective(b)) => {
-                    it.comm == ours.comm && a.signature == b.signature && a.age >= b.age
-                }
-                _ => false,
-            })
-        };
         if THRIFTY_NODES.contains(&context.job.nodes())
             && let Some(ours) = self.outgoing.as_ref().and_then(|outgoing| outgoing.get(&node))
             && let Some(asked) = self.asked.get_mut(&node)
         {
-            asked.knows_all = ours.iter().all(is_known);
+            asked.knows_all = ours.iter().all(|query| is_known(query, theirs));
         }
     }
 
@@ -192,6 +184,16 @@ impl Asked {
         });
         packets.take_while(|packet| !packet.is_empty()).collect()
     }
+}
+
+/// Whether `query` is about a collective, and tells nothing to whoever asks `theirs`, being stalled in the same call.
+pub fn is_known(query: &StallQuery, theirs: &[StallQuery]) -> bool {
+    theirs.iter().any(|it| match (&it.topic, &query.topic) {
+        (Topic::Collective(a), Topic::Collective(b)) => {
+            it.comm == query.comm && a.signature == b.signature && a.age >= b.age
+        }
+        _ => false,
+    })
 }
 
 /// Whether a collective's error may depend on this query. No node gets many of these: they go to neighbours,

@@ -28,6 +28,10 @@ pub struct Status {
     /// The processes that find no path to a node that is heard. Only they know of that, so if they fall silent before they
     /// have reported it, the others count from when it began. A process is taken off as soon as its node finds a path.
     pub stuck: RangeSet,
+    /// The nodes at the other ends of those links, and this one if any fault may be its own.
+    pub stuck_on: RangeSet,
+    /// The silent nodes that were stuck on this one, and whose machines have since taken its data. They cannot say so themselves.
+    pub freed: RangeSet,
     /// The counter of the heartbeat at which the first of them got stuck, had it also risen during pauses.
     pub stuck_at: i64,
     /// The processes in `MPI_Finalize`, unless all are done.
@@ -57,6 +61,7 @@ impl Status {
     pub fn is_empty(&self) -> bool {
         self.quiet.is_empty()
             && self.stuck.is_empty()
+            && self.freed.is_empty()
             && self.finalizing.is_empty()
             && self.recruits == 0
             && self.gateway.is_none()
@@ -77,7 +82,7 @@ impl Status {
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
             && self.is_watched == fresh.is_watched
-            && self.stuck == fresh.stuck
+            && (&self.stuck, &self.stuck_on, &self.freed) == (&fresh.stuck, &fresh.stuck_on, &fresh.freed)
             && self.stuck_at.abs_diff(fresh.stuck_at) <= STALL_SLACK_TICKS.into();
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };

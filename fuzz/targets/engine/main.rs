@@ -200,7 +200,7 @@ impl Cluster {
                 Packet { from: processes[0], to: processes_on(to)[0], content: Content::Control(bytes) };
             self.world.borrow_mut().wire.push_back(packet);
         }
-        let Some(view) = actions.view else { return };
+        let Some(view) = actions.view.map(|view| view.bytes) else { return };
         for process in processes {
             self.engines[process].fabric().events.push_back(Event::View(view.clone()));
             self.engines[process].progress(Sources::All);

@@ -363,6 +363,10 @@ impl Agreements {
         self.forget_the_past(context.clock);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.instances.is_empty()
+    }
+
     fn forget_the_past(&mut self, clock: Duration) {
         // Whoever has not had one decision by the time of the next has been evicted.
         let superseded = self.instances.iter().filter(|(_, instance)| instance.decided.is_some());

@@ -31,6 +31,8 @@ pub struct Site {
     /// In each second.
     pub sent: Vec<usize>,
     pub received: Vec<usize>,
+    /// How many of the agent's runs were not routine.
+    pub full_runs: usize,
     config: AgentConfig,
     pub agent: Agent,
     report: Vec<u8>,
@@ -55,6 +57,7 @@ impl Cluster {
                 view: View::default(),
                 sent: Vec::new(),
                 received: Vec::new(),
+                full_runs: 0,
                 agent: Agent::new(&config),
                 config,
                 report: Vec::new(),
@@ -149,8 +152,9 @@ impl Site {
         let actions = self.agent.tick(now, &vitals[..locals]);
         assert!(actions.next_tick > now, "node {} never comes to rest", self.config.node);
         self.next_tick = actions.next_tick;
+        self.full_runs += usize::from(!actions.is_routine);
         if let Some(view) = &actions.view {
-            self.view = decode(view).expect("ranks can read the view");
+            self.view = decode(&view.bytes).expect("ranks can read the view");
         }
         if self.state == State::Ending && self.agent.has_told_neighbours() {
             self.state = State::Off;

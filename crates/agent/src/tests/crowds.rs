@@ -57,7 +57,7 @@ impl Narrows {
                 let actions = agent.tick(self.now, &vitals.collect::<Vec<_>>());
                 self.queues[node].extend(actions.packets);
                 self.queues[node].truncate(100 * self.packets_per_step);
-                if let Some(view) = actions.view {
+                if let Some(view) = actions.view.map(|view| view.bytes) {
                     self.views[node] = decode(&view).expect("ranks can read it");
                 }
                 let view = &self.views[node];

@@ -30,7 +30,7 @@ fn most_silent(nodes: usize, locals: usize, is_finalizing: impl Fn(usize, usize)
             let actions = agent.tick(now, &vec![Vitals::BeatAt(now); locals]);
             due[node] = actions.next_tick;
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
-            if let Some(view) = actions.view {
+            if let Some(view) = actions.view.map(|view| view.bytes) {
                 most = most.max(decode::<View>(&view).expect("ranks can read it").silent.len() / locals);
             }
         }
@@ -78,7 +78,7 @@ fn a_paused_process_is_lost_as_soon_as_finalizing_may_end_without_it() {
     for tick in 1..100 {
         let now = Duration::from_millis(100 * tick + if tick > 60 { 20 } else { 0 });
         let vitals = [now, now.min(Duration::from_millis(1010))].map(Vitals::BeatAt);
-        if let Some(bytes) = agent.tick(now, &vitals).view {
+        if let Some(bytes) = agent.tick(now, &vitals).view.map(|view| view.bytes) {
             view = decode(&bytes).expect("ranks can read it");
         }
         assert_eq!(view.may_finalize, view.lost.contains(1), "at {now:?}");

@@ -42,7 +42,7 @@ fn shrink_columns(nodes: usize, frame_bytes: usize) -> (usize, usize) {
             let actions = agent.tick(now, &[Vitals::BeatAt(now); LOCALS]);
             due[node] = actions.next_tick;
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
-            actions.view.inspect(|view| views[node] = decode(view).expect("ranks can read it"));
+            actions.view.inspect(|view| views[node] = decode(&view.bytes).expect("ranks can read it"));
         }
         for (to, from, bytes) in sent.into_iter().filter(|&(to, ..)| step < 50 || !is_lost(to)) {
             longest = longest.max(bytes.len());

@@ -6,6 +6,7 @@ mod error_broadcasts;
 mod grid;
 mod leases;
 mod races;
+mod routine;
 mod ushers;
 mod votes;
 
@@ -19,6 +20,7 @@ mod long {
     mod reach;
     mod routes;
     mod second_reader;
+    mod stalls;
     mod suspensions;
 }
 

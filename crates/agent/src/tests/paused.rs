@@ -38,7 +38,7 @@ fn play(nodes: usize, locals: usize, mut pause: impl FnMut(usize, usize) -> Opti
             inboxes[node].drain(..).for_each(|(from, bytes)| _ = agent.receive(from, &bytes));
             let actions = agent.tick(Duration::from_millis(ms), &vitals);
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
-            if let Some(view) = actions.view {
+            if let Some(view) = actions.view.map(|view| view.bytes) {
                 let view: View = decode(&view).expect("ranks can read it");
                 assert!(ms < 3000 || !view.is_in_doubt, "node {node} is in doubt at {ms} ms");
                 assert!(may.covers(&view.silent), "node {node} blames the innocent at {ms} ms");

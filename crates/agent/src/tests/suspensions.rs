@@ -147,9 +147,8 @@ fn a_job_may_be_suspended_again_just_after_it_has_resumed() {
     }
 }
 
-/// A known issue: node 1 listens for 3 s after the first suspension, though it is paused for 1.1 s of those.
+/// Node 1 is paused for 1.1 s of the 3 s that follow the first suspension.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn also_if_its_nodes_are_further_out_of_step() {
     let suspensions = [
         [200..772, 200..900, 200..750, 142..750, 84..750, 50..900, 200..788, 200..750, 79..880],

@@ -723,6 +723,11 @@ impl Control for RealFabric {
 
     fn publish_report(&mut self, bytes: &[u8]) {
         self.heartbeat.publish_report(bytes);
+        self.heartbeat.wake_agent();
+    }
+
+    fn leave_report(&mut self, bytes: &[u8]) {
+        self.heartbeat.publish_report(bytes);
     }
 
     fn introduce(&mut self, node: usize, address: &[u8]) {

@@ -25,7 +25,8 @@ struct Options {
     /// jobs have over 100 nodes. From 4000000000000 on, overlapping communicators recover on both sides of cuts.
     /// From 5000000000000 on, ranks make exchanges, floods of messages and crowds of groups. From 5500000000000 on,
     /// most faults are bad links. From 7000000000000 on, ranks use windows and their own operations, and roll back.
-    /// From 9000000000000 on, the whole network goes down and heals. From 9500000000000 on, new nodes join
+    /// From 9000000000000 on, the whole network goes down and heals. From 9500000000000 on, new nodes join.
+    /// From 10000000000000 on, machines stall
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Mix those kinds, but for slow networks and large jobs. --first then counts from the first seed of each

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_agent::{
-    Actions, Admission, Agent, AgentConfig, Grant, LONGEST_LEASE, Newcomer, Vitals, describe_packet,
+    Actions, Admission, Agent, AgentConfig, Grant, LONGEST_LEASE, NewView, Newcomer, Vitals, describe_packet,
 };
 use shoal_transport::channel::Reach;
 use shoal_wire::Process;
@@ -109,7 +109,9 @@ impl Agency {
         }
         self.renewed_at = now;
         let actions = self.agent.tick(now, vitals);
-        reach.debrief(&self.agent, now);
+        if !actions.is_routine {
+            reach.debrief(&self.agent, now);
+        }
         actions
     }
 }
@@ -133,7 +135,8 @@ impl World {
         }
         let vitals: Vec<_> = self.nodes[node].processes.iter().map(|&process| self.vitals(process)).collect();
         let reach = Reach::of(&self.directories[node], node);
-        let Actions { packets, view, next_tick: next_turn } = self.agencies[node].turn(now, &vitals, &reach);
+        let Actions { packets, view, next_tick: next_turn, is_routine } =
+            self.agencies[node].turn(now, &vitals, &reach);
         assert!(next_turn > now, "the agent of node {node} never comes to rest");
         for (to, bytes) in packets {
             if self.tracing {
@@ -141,14 +144,18 @@ impl World {
             }
             self.send_control(node, to, bytes);
         }
-        self.check_leases(node, view.is_some());
-        if let Some(view) = view {
+        if !is_routine {
+            self.check_leases(node, view.is_some());
+        }
+        if let Some(NewView { bytes: view, concerned }) = view {
             self.trace_node(node, format_args!("publishes a view of {} bytes", view.len()));
             self.agencies[node].view = view;
             for local in 0..self.nodes[node].processes.len() {
                 let process = self.nodes[node].processes[local];
                 self.hosts[process].has_new_view = true;
-                self.wake(process, now);
+                if concerned.contains(local) {
+                    self.wake(process, now);
+                }
             }
         }
         let agency = &mut self.agencies[node];
@@ -183,11 +190,13 @@ impl World {
         }
     }
 
-    pub fn store_report(&mut self, process: Process, report: Vec<u8>) {
+    pub fn store_report(&mut self, process: Process, report: Vec<u8>, wakes_agent: bool) {
         let node = self.hosts[process].node;
         let local = self.nodes[node].processes.partition_point(|&other| other < process);
         self.agencies[node].reports[local] = (report, true);
-        self.wake_agent(node, self.agenda.now() + WAKING);
+        if wakes_agent {
+            self.wake_agent(node, self.agenda.now() + WAKING);
+        }
     }
 
     pub fn receive_control(&mut self, from: usize, to: usize, packet: Vec<u8>) {

@@ -291,6 +291,13 @@ impl Port {
         });
     }
 
+    fn report(&mut self, bytes: &[u8], wakes_agent: bool) {
+        self.work(bytes.len().max(64));
+        let (now, mut world) = (self.now(), self.world.borrow_mut());
+        world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
+        world.agenda.add(now, Happening::Report { process: self.me, bytes: bytes.to_vec(), wakes_agent });
+    }
+
     /// A new view goes before all frames, but for those that neighbours left in their rings before they ended.
     fn take_view(&mut self) {
         let mut world = self.world.borrow_mut();
@@ -709,9 +716,10 @@ impl Control for Port {
     }
 
     fn publish_report(&mut self, bytes: &[u8]) {
-        self.work(bytes.len().max(64));
-        let (now, mut world) = (self.now(), self.world.borrow_mut());
-        world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
-        world.agenda.add(now, Happening::Report(self.me, bytes.to_vec()));
+        self.report(bytes, true);
+    }
+
+    fn leave_report(&mut self, bytes: &[u8]) {
+        self.report(bytes, false);
     }
 }

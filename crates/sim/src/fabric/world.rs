@@ -42,7 +42,7 @@ pub enum Happening {
     /// A socket may have timed out.
     Timer(SocketId),
     /// A report reaches the node's shared memory, if its process lived to write it.
-    Report(Process, Vec<u8>),
+    Report { process: Process, bytes: Vec<u8>, wakes_agent: bool },
     /// The agent of a node gets a turn, unless it has had one since this was planned.
     AgentTurn(usize),
     /// The lease of a node may have lapsed.
@@ -234,8 +234,10 @@ impl World {
                 Happening::Packet(id, packet) => self.receive_packet(id, packet),
                 Happening::Datagram(datagram) => self.receive_datagram(*datagram),
                 Happening::Timer(id) => self.check_timer(id),
-                Happening::Report(process, _) if self.ended_before(process, self.agenda.now()) => {}
-                Happening::Report(process, report) => self.store_report(process, report),
+                Happening::Report { process, .. } if self.ended_before(process, self.agenda.now()) => {}
+                Happening::Report { process, bytes, wakes_agent } => {
+                    self.store_report(process, bytes, wakes_agent)
+                }
                 Happening::AgentTurn(node) => self.agent_turn(node),
                 Happening::Lease(node) => self.review_lease(node),
                 Happening::Control { from, to, packet } => self.receive_control(from, to, packet),

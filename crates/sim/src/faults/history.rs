@@ -234,8 +234,7 @@ impl History {
     }
 
     pub fn pauses(&self, process: Process) -> impl Iterator<Item = &Range<Duration>> {
-        let is_paused =
-            move |fault: &Fault| matches!(fault, Fault::Pause(paused) if paused.contains(&process));
+        let is_paused = move |fault: &Fault| matches!(fault, Fault::Pause(paused) | Fault::Stall(paused) if paused.contains(&process));
         self.incidents
             .iter()
             .filter(move |incident| is_paused(&incident.fault))

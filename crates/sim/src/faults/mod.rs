@@ -89,6 +89,9 @@ pub use outages::FIRST_WITH_DEATHS_AMONG_THREE_RACKS;
 /// From this seed on, new nodes apply to join, on every side of the faults.
 pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;
 
+/// From this seed on, whole machines stall for up to six seconds: one, a rack or all. In half of the runs nothing else happens.
+pub const FIRST_WITH_STALLS: u64 = 10_000_000_000_000;
+
 /// The first seed of each kind in a [mixed](mixed_seed) soak, and its share in percent. Seeds with weather or many nodes cost too much for one.
 const MIX: [(u64, u64); 8] = [
     (FIRST_WITH_BLACK_HOLES, 15),
@@ -176,7 +179,7 @@ impl fmt::Display for Failure {
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
     let trial = match seed {
         FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES => overlaps::trial,
-        FIRST_WITH_JOINS.. => joins::trial,
+        FIRST_WITH_JOINS..FIRST_WITH_STALLS => joins::trial,
         FIRST_WITH_OUTAGES..FIRST_WITH_JOINS => outages::trial,
         _ => trial,
     };
@@ -189,6 +192,8 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
+    let has_stalls = seed >= FIRST_WITH_STALLS;
+    let seed = if has_stalls { like_a_stalled(seed) } else { seed };
     // In all else such a seed is like one with every call.
     let is_model = seed >= FIRST_WITH_MODELS;
     let has_lagging_lane = seed >= FIRST_WITH_A_LAGGING_LANE;
@@ -196,7 +201,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
     let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
     let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
-        ..FIRST_WITH_WEATHER => small_layout,
+        ..FIRST_WITH_WEATHER if !has_stalls => small_layout,
         FIRST_WITH_MANY_NODES.. => layout_of_many_nodes,
         _ if seed.is_multiple_of(5) => middling_layout,
         _ => small_layout,
@@ -234,6 +239,9 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let history = RefCell::new(History::new(&setup));
     let mut schedule = Schedule::new(&setup, seed, rng.fork());
     schedule.has_detours = has_detours;
+    if has_stalls {
+        schedule.draw_stalls();
+    }
     let script = Script {
         seed: rng.u64(..),
         has_every_call,
@@ -270,6 +278,16 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let pace = has_weather.then(|| Pace::new(&world.hosts));
     detours::mark_detours(&mut history.borrow_mut(), &world.hosts);
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
+}
+
+/// The seed whose kind of job and network a seed with stalls has.
+fn like_a_stalled(seed: u64) -> u64 {
+    let first = match seed / 20 % 100 {
+        99 if seed.is_multiple_of(10) => FIRST_WITH_MANY_NODES,
+        round if round % 25 == 4 => FIRST_WITH_WEATHER,
+        _ => FIRST_WITH_EVERY_CALL,
+    };
+    first + seed % 20
 }
 
 /// The workers' places, and the number of spares.

@@ -18,6 +18,9 @@ use crate::{Setup, Simulation};
 /// A pause up to this long must only delay the answer.
 pub const SHORT_PAUSE: Duration = Duration::from_secs(2);
 
+/// So must a stall of whole machines up to this long, if nothing else happens.
+const LONGEST_STALL: Duration = Duration::from_secs(6);
+
 /// Two pauses of a process that are closer than this would be one longer pause in all but name.
 const BREATH: Duration = Duration::from_secs(1);
 
@@ -40,6 +43,8 @@ pub enum Fault {
     /// The processes of a node end, and nothing is left to say so.
     PowerOff(Vec<Process>),
     Pause(Vec<Process>),
+    /// The machines of these processes are paused and cut off at once. Beside other faults, the history has it as a pause.
+    Stall(Vec<Process>),
     /// Nothing gets from the nodes of one side to those of the other.
     Cut {
         from: Vec<usize>,
@@ -90,6 +95,7 @@ pub struct Schedule {
     is_gentle: bool,
     has_black_holes: bool,
     has_lasting_damage: bool,
+    has_stalls: bool,
     /// Most faults are then bad links, and half of those lose only full packets.
     pub has_detours: bool,
 }
@@ -112,11 +118,17 @@ impl Schedule {
             is_gentle: rng.u8(..8) == 0,
             has_black_holes,
             has_lasting_damage,
+            has_stalls: false,
             has_detours: false,
             rng,
             cues,
             actions: Vec::new(),
         }
+    }
+
+    /// Makes half of the faults stalls, and in half of the runs all.
+    pub fn draw_stalls(&mut self) {
+        (self.has_stalls, self.is_gentle) = (true, self.rng.bool());
     }
 
     pub fn next_time(&self) -> Option<Duration> {
@@ -157,8 +169,13 @@ impl Schedule {
     fn strike(&mut self, cued: Process, world: &mut World, history: &mut History) {
         let now = world.agenda.now();
         let (mut fault, length) = self.draw(cued, world);
-        if let Fault::Pause(processes) = &mut fault {
-            processes.retain(|&process| history.pauses(process).all(|pause| pause.end + BREATH < now));
+        let has_breathed = |&process: &Process| history.pauses(process).all(|pause| pause.end + BREATH < now);
+        match &mut fault {
+            Fault::Pause(processes) => processes.retain(has_breathed),
+            Fault::Stall(processes) => {
+                processes.retain(|&it| world.nodes[world.hosts[it].node].processes.iter().all(has_breathed))
+            }
+            _ => {}
         }
         world.trace(cued, format_args!("FAULT {fault:?} for {length:?}"));
         inflict(&fault, world);
@@ -167,6 +184,10 @@ impl Schedule {
             _ => {
                 self.actions.extend(length.map(|length| (now + length, Action::Lift(fault.clone()))));
                 let end = length.map_or(Duration::MAX, |length| now + length);
+                let fault = match fault {
+                    Fault::Stall(processes) if !self.is_gentle => Fault::Pause(processes),
+                    fault => fault,
+                };
                 history.incidents.push(Incident { fault, span: now..end });
             }
         }
@@ -181,6 +202,9 @@ impl Schedule {
         let victim = pick(rng, [cued, lowest, anybody, anybody]);
         let (node, other_node) = (world.hosts[victim].node, world.hosts[other].node);
         let neighbours = world.nodes[node].processes.clone();
+        if self.has_stalls && (self.is_gentle || rng.bool()) {
+            return stall(node, world, rng);
+        }
         let victims = if rng.u8(..3) == 0 { neighbours.clone() } else { vec![victim] };
         let outage = SHORT_PAUSE + (LONGEST_OUTAGE - SHORT_PAUSE).mul_f64(rng.f64());
         if self.has_black_holes
@@ -235,6 +259,21 @@ impl Schedule {
     }
 }
 
+/// Stalls `node`, a rack of which it is the first, or all.
+fn stall(node: usize, world: &World, rng: &mut Rng) -> (Fault, Option<Duration>) {
+    let nodes = world.nodes.len();
+    let rack = rng.usize(1..=nodes.div_ceil(2));
+    let stalled = (node..node + pick(rng, [1, 1, rack, nodes])).map(|it| &world.nodes[it % nodes]);
+    let processes = stalled.flat_map(|it| it.processes.clone()).collect();
+    (Fault::Stall(processes), Some(if rng.bool() { LONGEST_STALL } else { LONGEST_STALL.mul_f64(rng.f64()) }))
+}
+
+fn set_stalled(processes: &[Process], world: &mut World, is_stalled: bool) {
+    let mut nodes = Vec::from_iter(processes.iter().map(|&process| world.hosts[process].node));
+    nodes.dedup();
+    nodes.into_iter().for_each(|node| world.set_stalled(node, is_stalled));
+}
+
 /// Cuts `node` off from all others, from one other, or together with some others from the rest.
 pub fn cut(node: usize, nodes: usize, rng: &mut Rng) -> Fault {
     let mut others: Vec<_> = (0..nodes).filter(|&other| other != node).collect();
@@ -270,6 +309,7 @@ pub fn inflict(fault: &Fault, world: &mut World) {
             processes.iter().for_each(|&process| world.end(process, now));
         }
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, true)),
+        Fault::Stall(processes) => set_stalled(processes, world, true),
         Fault::Cut { .. } => links(fault).into_iter().for_each(|(from, to)| world.cut(from, to)),
         Fault::BlackHole { is_by_size: true, .. } => {
             links(fault).into_iter().for_each(|(from, to)| world.set_size_limit(from, to, true))
@@ -287,6 +327,7 @@ pub fn inflict(fault: &Fault, world: &mut World) {
 pub fn lift(fault: &Fault, world: &mut World) {
     match fault {
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, false)),
+        Fault::Stall(processes) => set_stalled(processes, world, false),
         Fault::BlackHole { is_by_size: true, .. } => {
             links(fault).into_iter().for_each(|(from, to)| world.set_size_limit(from, to, false))
         }

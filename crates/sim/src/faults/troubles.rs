@@ -199,7 +199,7 @@ impl Incident {
     /// "A pause of a second or two only delays the answer."
     pub fn is_harmless(&self) -> bool {
         self.is_repaired()
-            || matches!(self.fault, Fault::Detour(..))
+            || matches!(self.fault, Fault::Detour(..) | Fault::Stall(_))
             || (matches!(self.fault, Fault::Pause(_)) && self.span.end - self.span.start <= SHORT_PAUSE)
     }
 
@@ -225,7 +225,10 @@ impl Incident {
     /// The processes that it stops.
     pub fn victims(&self) -> &[Process] {
         match &self.fault {
-            Fault::Kill(victims) | Fault::PowerOff(victims) | Fault::Pause(victims) => victims,
+            Fault::Kill(victims)
+            | Fault::PowerOff(victims)
+            | Fault::Pause(victims)
+            | Fault::Stall(victims) => victims,
             Fault::Misdeed(culprit, Misdeed::Exit | Misdeed::Finalize | Misdeed::Free) => {
                 std::slice::from_ref(culprit)
             }

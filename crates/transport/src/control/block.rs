@@ -1,7 +1,7 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: beat, report, two queues, life | grants | buffers ...
+//! | lease, clock | view, news | for each process: beat, report, two queues, life | grants | calls | buffers ...
 //! ```
 //! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
@@ -74,7 +74,8 @@ pub struct Block {
 
 impl Block {
     pub fn create(locals: usize) -> io::Result<Self> {
-        let block = Self { arena: Arena::create(locals, line(locals) + locals * size_of::<u64>())?, locals };
+        let block =
+            Self { arena: Arena::create(locals, line(locals) + 2 * locals * size_of::<u64>())?, locals };
         // Beats and turns fall on multiples of the node's clock. If they do so by the wall clock too, all nodes of a job
         // are disturbed at the same instant, and a job that steps pays once for all of them.
         let phase_ns = read_clock(ClockId::Realtime).as_nanos() % HEARTBEAT_PERIOD.as_nanos();
@@ -178,17 +179,17 @@ impl Block {
         }
     }
 
-    /// Replaces a process's report. Returns whether the caller must ring the agent's eventfd.
-    pub fn publish_report(
-        &self,
-        local: usize,
-        buffers: &mut DoubleBuffer,
-        report: &[u8],
-    ) -> io::Result<bool> {
+    /// Replaces a process's report.
+    pub fn publish_report(&self, local: usize, buffers: &mut DoubleBuffer, report: &[u8]) -> io::Result<()> {
         let word = self.word(line(local) + REPORT);
         word.store(next_version(word.load(Relaxed), buffers.fill(&self.arena, report)?), SeqCst);
         buffers.flip();
-        Ok(self.word(IS_RUNG).swap(1, SeqCst) == 0)
+        Ok(())
+    }
+
+    /// Whether the caller must ring the agent's eventfd, to have the reports read at once.
+    pub fn claim_ring(&self) -> bool {
+        self.word(IS_RUNG).swap(1, SeqCst) == 0
     }
 
     /// To be called before the reports are read. The next report then rings the eventfd again.
@@ -259,6 +260,23 @@ impl Block {
         self.spread_news(i32::MAX, wake_bit(local));
     }
 
+    /// Has the heartbeat threads of these processes wake them, for a view or a control message.
+    pub fn call(&self, locals: impl IntoIterator<Item = usize>) {
+        let mut bits = 0;
+        for local in locals {
+            self.calls_word(local).fetch_add(1, SeqCst);
+            bits |= wake_bit(local).get();
+        }
+        if let Some(bits) = NonZeroU32::new(bits) {
+            self.spread_news(i32::MAX, bits);
+        }
+    }
+
+    /// How often a process has been [called](Self::call).
+    pub fn calls(&self, local: usize) -> u64 {
+        self.calls_word(local).load(SeqCst)
+    }
+
     /// Wakes some heartbeat thread, so that it takes the lease.
     pub fn call_successor(&self) {
         self.spread_news(1, NonZeroU32::MAX);
@@ -302,7 +320,7 @@ impl Block {
             lease.view = u64::from_ne_bytes(*view);
             saved.truncate(saved.len() - size_of::<u64>());
         }
-        // The last holder may have stopped between committing a view and publishing it.
+        // The last holder may have stopped between committing a view and publishing it. The next turn calls every process.
         lease.publish_view();
         Ok(Some((lease, saved)))
     }
@@ -335,6 +353,10 @@ impl Block {
     /// The latest end of a process's own lease, in nanoseconds on the node's clock. It only grows.
     fn grant_word(&self, local: usize) -> &AtomicU64 {
         self.word(line(self.locals) + local * size_of::<u64>())
+    }
+
+    fn calls_word(&self, local: usize) -> &AtomicU64 {
+        self.word(line(self.locals) + (self.locals + local) * size_of::<u64>())
     }
 
     fn news_futex(&self) -> &AtomicU32 {
@@ -409,21 +431,19 @@ impl Lease<'_> {
         Ok(true)
     }
 
-    /// Shows the processes the view that was committed last. A deposed holder that does so late changes nothing, since
+    /// Shows the processes the view that was committed last, and wakes none. A deposed holder that does so late changes nothing, since
     /// its successor has shown the same or a later one.
     pub fn publish_view(&self) {
         // Release: pairs with the loads in `read_if_new`. Looking first leaves the line in the ranks' caches.
-        if self.block.view_version() < self.view
-            && self.block.word(VIEW).fetch_max(self.view, Release) < self.view
-        {
-            self.block.spread_news(i32::MAX, NonZeroU32::MAX);
+        if self.block.view_version() < self.view {
+            self.block.word(VIEW).fetch_max(self.view, Release);
         }
     }
 
     /// Puts a control message in a process's queue, and wakes its heartbeat thread.
     pub fn deliver(&mut self, local: usize, message: &[u8]) {
         self.block.post(local, MessageQueue::In, self.buffers.queues.entry(local).or_default(), message);
-        self.block.wake(local);
+        self.block.call([local]);
     }
 
     fn advance(&mut self, state: Place) -> bool {

@@ -83,7 +83,12 @@ impl<'a> Driver<'a> {
         self.agent.set_timeouts(self.control.has_timeouts());
         self.agent.set_awaits_leases(block.awaits_leases());
         let actions = self.agent.tick(now, &vitals);
-        if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
+        self.next_turn = actions.next_tick;
+        if actions.is_routine {
+            self.send(&actions.packets);
+            return Ok(true);
+        }
+        if !self.lease.commit(self.agent.save(), actions.view.as_ref().map(|view| &view.bytes[..]))? {
             return Ok(false);
         }
         for (local, grant) in self.agent.leases().enumerate() {
@@ -95,13 +100,17 @@ impl<'a> Driver<'a> {
         }
         self.agent.learn_hosts(|node| (0..node).find(|&it| directory.share_links(it, node)).unwrap_or(node));
         // Packets first, since a process may exit as soon as the view says that its report was taken.
-        for (node, bytes) in &actions.packets {
-            self.network.send(Kind::Agent, *node, bytes);
-        }
+        self.send(&actions.packets);
         self.lease.publish_view();
-        self.next_turn = actions.next_tick;
+        block.call(actions.view.iter().flat_map(|view| view.concerned.below(block.locals())));
         self.network.reach().debrief(&self.agent, crate::tcp::poller::monotonic_time());
         Ok(true)
+    }
+
+    fn send(&mut self, packets: &[(usize, Vec<u8>)]) {
+        for (node, bytes) in packets {
+            self.network.send(Kind::Agent, *node, bytes);
+        }
     }
 
     /// The control messages that have come since the last call.

@@ -15,7 +15,7 @@ use shoal_os::libfabric::SpinWatch;
 use shoal_os::{gate, life, process};
 
 use super::arena::DoubleBuffer;
-use super::block::{HolderBuffers, MessageQueue};
+use super::block::HolderBuffers;
 use super::driver::{Driver, next_beat};
 use super::limits::{HEAP_BYTES, LEAST_PAUSE, STACK_BYTES, TIME_SLICE};
 use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
@@ -32,7 +32,7 @@ struct Shared {
     followed_suspension: OnceLock<(&'static AtomicU64, AtomicU64)>,
     /// See [`HeartbeatThread::paused`].
     paused_ns: AtomicU64,
-    /// Rung when the view has changed, or a control message has come.
+    /// Rung when a new view concerns this process, or a control message has come.
     view_event_fd: Arc<EventFd>,
 }
 
@@ -85,13 +85,19 @@ impl HeartbeatThread {
         Ok(())
     }
 
-    /// Replaces this process's report, and wakes the agent.
+    /// Replaces this process's report. The agent reads it at its next turn.
     ///
     /// # Panics
     /// If there is no memory for it.
     pub fn publish_report(&mut self, bytes: &[u8]) {
+        let block = &self.shared.control.files.block;
+        block.publish_report(self.shared.local, &mut self.report, bytes).expect("a report has room");
+    }
+
+    /// Has the agent take a turn now.
+    pub fn wake_agent(&self) {
         let ControlFiles { block, event_fd, .. } = &self.shared.control.files;
-        if block.publish_report(self.shared.local, &mut self.report, bytes).expect("a report has room") {
+        if block.claim_ring() {
             event_fd.ring();
         }
     }
@@ -147,7 +153,7 @@ impl HeartbeatThread {
         ControlQueues::new(self.shared.control.clone(), self.shared.local)
     }
 
-    /// The eventfd that rings soon after the view has changed, or a control message has come.
+    /// The eventfd that rings soon after a view that concerns this process, or a control message has come.
     pub fn view_event_fd(&self) -> Arc<EventFd> {
         self.shared.view_event_fd.clone()
     }
@@ -232,7 +238,7 @@ impl Shared {
         handler: &mut MessageHandler,
         fail: fn(&str) -> !,
     ) -> io::Result<()> {
-        let (block, mut rung) = (&self.control.files.block, [0; 2]);
+        let (block, mut rung) = (&self.control.files.block, 0);
         let (mut provider, mut last_beat) = (SpinWatch::default(), Instant::now());
         let mut heartbeat = || {
             let gap = std::mem::replace(&mut last_beat, Instant::now()).elapsed();
@@ -245,8 +251,8 @@ impl Shared {
             block.beat(self.local, block.now());
             self.copy_lease();
             self.copy_suspension();
-            let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
-            if std::mem::replace(&mut rung, versions) != versions {
+            let calls = block.calls(self.local);
+            if std::mem::replace(&mut rung, calls) != calls {
                 self.view_event_fd.ring();
             }
         };

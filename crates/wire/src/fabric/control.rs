@@ -8,6 +8,10 @@ pub trait Control {
     fn now(&self) -> Duration;
     /// Replaces this process's report to its node's agent, and wakes that.
     fn publish_report(&mut self, bytes: &[u8]);
+    /// Replaces the report with one that the agent needs only at its next tick.
+    fn leave_report(&mut self, bytes: &[u8]) {
+        self.publish_report(bytes);
+    }
     /// Takes the address of a node that has joined the running job. It may be told again.
     fn introduce(&mut self, node: shoal_plan::Node, address: &[u8]);
     /// Whether a thread other than the caller might yet send this process a message. It may be slow.

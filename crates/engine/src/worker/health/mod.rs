@@ -81,9 +81,17 @@ impl<F: Fabric> Worker<F> {
             self.health.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
         self.health.report.recovered =
             self.health.report.recovered.without(&self.health.view.failure_log.recovered);
-        if self.health.report != self.health.published {
-            self.health.published.clone_from(&self.health.report);
-            self.fabric.publish_report(&encode(&self.health.report));
+        let Health { report, published, .. } = &mut self.health;
+        if report == published {
+            return;
+        }
+        // The agent acts on stalls only at its ticks, and on crowded cores every step has some.
+        (published.stall, published.waits) = (report.stall, report.waits.clone());
+        if report == published {
+            self.fabric.leave_report(&encode(report));
+        } else {
+            published.clone_from(report);
+            self.fabric.publish_report(&encode(report));
         }
     }
 

@@ -57,6 +57,11 @@ fn every_promise_holds_while_one_lane_overtakes_the_other() {
 }
 
 #[test]
+fn every_promise_holds_while_machines_stall() {
+    all_pass(faults::FIRST_WITH_STALLS, SEEDS / 10);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }

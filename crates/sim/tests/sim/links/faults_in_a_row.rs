@@ -145,9 +145,7 @@ fn a_stall_that_has_healed_is_not_added_to_a_pause_of_a_rank() {
     (0..8).for_each(|process| a_stall_heals_and_then_comes_a_pause_of(&[process]));
 }
 
-/// A known issue: see journal/stalled-machines.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "added up")]
 fn nor_to_one_of_its_whole_node() {
     a_stall_heals_and_then_comes_a_pause_of(&[2, 3]);
 }
