@@ -598,8 +598,10 @@ impl FailureDetector {
             // A heartbeat that was made before the suspension still has that to answer for.
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
+            // When a cut heals, the first heartbeat to come may be from before it too.
+            heard.excused_ms =
+                heard.excused_ms.and_then(|excused_ms| excused_ms.checked_sub(at_ms - heard.at_ms));
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
-            heard.excused_ms = None;
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) = ((heartbeat.mark >> 2) as u32, heartbeat.work());
             if heard.version == 0 {
