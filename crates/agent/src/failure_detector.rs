@@ -77,8 +77,6 @@ struct Beat {
     /// The clock when the beat was first seen, and for how long the node had run by then.
     seen_at: Duration,
     awake: Duration,
-    /// Whether the link on which the process was stuck has been seen to work since.
-    has_path: bool,
 }
 
 /// What follows from the failure log.
@@ -282,7 +280,7 @@ impl FailureDetector {
         job: &JobMap,
         (now, clock): (Duration, Duration),
         vitals: &[Vitals],
-        reports: &[Report],
+        (reports, pass_ages): (&[Report], &[Duration]),
     ) {
         self.make_up_for_suspensions(job);
         self.date_partition(job, clock);
@@ -299,11 +297,12 @@ impl FailureDetector {
             if is_quiet {
                 quiet.push((local, silence));
             }
-            let own_stall =
-                reports[local].stall.filter(|it| it.node < job.nodes() && !self.beats[local].has_path);
+            let own_stall = reports[local].stall.filter(|it| it.node < job.nodes());
             let own_stall = own_stall.and_then(|Stall { node, time, is_damaged }| {
                 // A stopped process no longer updates its report. The other node's silence is no news to anybody.
                 let total = time + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
+                // While other data crosses the link, the process may only be short of files or of a core.
+                let [time, total] = [time, total].map(|it| it.min(pass_ages[local]));
                 let is_news = self.status.stuck.contains(local) || time >= self.silence(node, clock) + QUIET;
                 (time >= LISTED_STALL && is_news).then_some((total, if is_damaged { job.node } else { node }))
             });
@@ -357,7 +356,7 @@ impl FailureDetector {
     ) -> Duration {
         let Vitals::BeatAt(beat) = vitals else { return Duration::ZERO };
         if self.beats[local].made_at != beat {
-            self.beats[local] = Beat { made_at: beat, seen_at: clock, awake: self.awake, has_path: false };
+            self.beats[local] = Beat { made_at: beat, seen_at: clock, awake: self.awake };
         }
         let silence = if beat.is_zero() { clock + self.suspended } else { now.saturating_sub(beat) };
         if self.woke_at.is_none_or(|then| clock >= then + RISING) {
@@ -442,13 +441,6 @@ impl FailureDetector {
             && self.silent(job, clock, lull(job)).is_empty()
     }
 
-    /// Takes how long ago data last passed on the link on which a process of this node is stuck. If it has stopped since,
-    /// it cannot say so itself.
-    pub fn note_pass(&mut self, local: usize, age: Duration, clock: Duration) {
-        let beat = &mut self.beats[local];
-        beat.has_path |= clock >= beat.seen_at + age.max(SHORTEST_PAUSE);
-    }
-
     fn note_who_is_stuck_here(&mut self, job: &JobMap, clock: Duration) {
         let names_this =
             |node: &Node| self.heard[*node].status.as_ref().is_some_and(|it| it.stuck_on.contains(job.node));
@@ -457,7 +449,7 @@ impl FailureDetector {
         self.stuck_here = nodes.map(|node| (node, self.stuck_here.get(&node) == Some(&true))).collect();
     }
 
-    /// Like [`note_pass`](Self::note_pass), for the links on which silent nodes were stuck with this one.
+    /// Takes how long ago data last passed on the links on which silent nodes were stuck with this one.
     pub fn note_passes_to_the_silent(
         &mut self,
         age_of_pass: impl Fn(Node) -> Option<Duration>,

@@ -180,6 +180,8 @@ pub const THRIFTY_NODES: std::ops::RangeInclusive<usize> = 33..=256;
 pub const STALL_QUERY_GRACE: Duration = Duration::from_secs(1);
 /// The most stall queries that the view holds. Those about collectives have as much room again.
 pub const STALL_QUERIES: usize = table(1024, 4);
+/// After a view with more stall queries than this, the next wakes every rank. Finding the new ones would cost more.
+pub const COMPARED_STALL_QUERIES: usize = 128;
 /// If there are more stall queries than the view holds, they take turns of this length.
 pub const SHOWING_TURN: Duration = Duration::from_millis(500);
 /// The most stall queries that wait for their turn: more than the packets that a node is sent in a query's

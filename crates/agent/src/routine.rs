@@ -13,6 +13,7 @@ use shoal_plan::Node;
 use shoal_wire::RangeSet;
 
 use super::control::{Report, SortedIndex, StallQuery, View};
+use super::limits::COMPARED_STALL_QUERIES;
 use super::packet::{Body, Outbox, Packet};
 use super::stall_queries::is_known;
 use super::{Actions, Agent, Context, State, Vitals};
@@ -63,7 +64,7 @@ impl View {
     pub(crate) fn concerns(&self, mut old: Self, first: SortedIndex, reports: &[Report]) -> RangeSet {
         let receipts = std::mem::replace(&mut old.receipts, self.receipts.clone());
         let queries = std::mem::replace(&mut old.stall_queries, self.stall_queries.clone());
-        if old != *self {
+        if old != *self || queries.len() > COMPARED_STALL_QUERIES {
             return (0..reports.len()).into();
         }
         // A process that is being asked keeps looking, so it sees by itself when a query has lapsed.

@@ -26,7 +26,7 @@ pub struct Status {
     /// The node has run for a while during each of those silences, and has had only short pauses.
     pub is_watched: bool,
     /// The processes that find no path to a node that is heard. Only they know of that, so if they fall silent before they
-    /// have reported it, the others count from when it began. A process is taken off as soon as its node finds a path.
+    /// have reported it, the others count from when it began. Each is stuck only since its node last found a path.
     pub stuck: RangeSet,
     /// The nodes at the other ends of those links, and this one if any fault may be its own.
     pub stuck_on: RangeSet,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::control::{Report, Stall};
 use crate::tests::cluster::{Cluster, State};
 
 const NODES: usize = 512;
@@ -97,4 +98,24 @@ fn but_a_cut_that_lasts_is_found_by_both_sides_as_soon_as_ever() {
         let others = if RACK.contains(&node) { NODES } else { RACK.len() };
         assert_eq!(site.view.silent.len(), others, "node {node}");
     }
+}
+
+/// A rank of node 1 finds no path to node 2 for 5 s, and then its machine stalls. Returns whether it is blamed within 5 s more.
+fn is_blamed_early(age_of_pass: Option<Duration>) -> bool {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run(2.0);
+    for tenth in 0..50 {
+        let stall = Stall { node: 2, time: Duration::from_millis(100 * tenth), is_damaged: false };
+        cluster.report(1, &Report { stall: Some(stall), ..Report::default() });
+        cluster.sites[1].agent.note_passes(|_| age_of_pass);
+        cluster.run(0.1);
+    }
+    cluster.sites[1].state = State::Frozen;
+    cluster.run(5.0);
+    !cluster.sites[0].view.silent.is_empty()
+}
+
+#[test]
+fn a_ranks_wait_is_added_to_a_stall_only_if_nothing_else_crosses_its_link() {
+    assert_eq!([None, Some(Duration::from_secs(1))].map(is_blamed_early), [true, false]);
 }

@@ -114,8 +114,12 @@ pub fn judge(
 fn nobody_hangs(history: &History, survivors: &[Process]) {
     let ended_well =
         |wait: &Wait| wait.activity == Activity::Finalize && matches!(wait.end, Some((_, Ok(()))));
-    let hides_news =
-        |incident: &Incident| !incident.is_harmless() && !matches!(incident.fault, Fault::Kill(_));
+    let hides_news = |incident: &Incident| match incident.fault {
+        Fault::Kill(_) => false,
+        // It loses packets, as any cut does.
+        Fault::Stall(_) => true,
+        _ => !incident.is_harmless(),
+    };
     let spares_must_know = history.waits.iter().any(ended_well) && !history.incidents.iter().any(hides_news);
     for &process in survivors {
         let wait = || history.waits.iter().rfind(|wait| wait.process == process);
@@ -513,8 +517,10 @@ impl<'a> Judge<'a> {
             let stops_node = |incident: &&Incident| {
                 let mut residents =
                     (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
-                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_) | Fault::Kill(_))
-                    && (at..at + INSTANT).contains(&incident.span.start)
+                matches!(
+                    incident.fault,
+                    Fault::PowerOff(_) | Fault::Pause(_) | Fault::Stall(_) | Fault::Kill(_)
+                ) && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
             let blocks = |cut: &&Incident| {

@@ -203,7 +203,10 @@ impl Schedule {
         let (node, other_node) = (world.hosts[victim].node, world.hosts[other].node);
         let neighbours = world.nodes[node].processes.clone();
         if self.has_stalls && (self.is_gentle || rng.bool()) {
-            return stall(node, world, rng);
+            // Beside other faults it must not pass for a short pause, which loses no packet.
+            let shortest = if self.is_gentle { Duration::ZERO } else { SHORT_PAUSE };
+            let any = LONGEST_STALL - (LONGEST_STALL - shortest).mul_f64(rng.f64());
+            return (stall(node, world, rng), Some(pick(rng, [LONGEST_STALL, any])));
         }
         let victims = if rng.u8(..3) == 0 { neighbours.clone() } else { vec![victim] };
         let outage = SHORT_PAUSE + (LONGEST_OUTAGE - SHORT_PAUSE).mul_f64(rng.f64());
@@ -260,12 +263,11 @@ impl Schedule {
 }
 
 /// Stalls `node`, a rack of which it is the first, or all.
-fn stall(node: usize, world: &World, rng: &mut Rng) -> (Fault, Option<Duration>) {
+fn stall(node: usize, world: &World, rng: &mut Rng) -> Fault {
     let nodes = world.nodes.len();
     let rack = rng.usize(1..=nodes.div_ceil(2));
     let stalled = (node..node + pick(rng, [1, 1, rack, nodes])).map(|it| &world.nodes[it % nodes]);
-    let processes = stalled.flat_map(|it| it.processes.clone()).collect();
-    (Fault::Stall(processes), Some(if rng.bool() { LONGEST_STALL } else { LONGEST_STALL.mul_f64(rng.f64()) }))
+    Fault::Stall(stalled.flat_map(|it| it.processes.clone()).collect())
 }
 
 fn set_stalled(processes: &[Process], world: &mut World, is_stalled: bool) {

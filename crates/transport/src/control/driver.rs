@@ -14,6 +14,7 @@ use super::block::{HolderBuffers, Lease, MessageQueue};
 use super::messages::Author;
 use super::network::ControlNetwork;
 use super::packets::Kind;
+use crate::tcp::poller::monotonic_time;
 
 /// The lease's holder. Its public methods are what it can do about a control message.
 pub struct Driver<'a> {
@@ -80,6 +81,7 @@ impl<'a> Driver<'a> {
                 self.agent.read_report(local, &report);
             }
         }
+        self.network.reach().brief(&mut self.agent, monotonic_time());
         self.agent.set_timeouts(self.control.has_timeouts());
         self.agent.set_awaits_leases(block.awaits_leases());
         let actions = self.agent.tick(now, &vitals);
@@ -103,7 +105,7 @@ impl<'a> Driver<'a> {
         self.send(&actions.packets);
         self.lease.publish_view();
         block.call(actions.view.iter().flat_map(|view| view.concerned.below(block.locals())));
-        self.network.reach().debrief(&self.agent, crate::tcp::poller::monotonic_time());
+        self.network.reach().debrief(&self.agent, monotonic_time());
         Ok(true)
     }
 

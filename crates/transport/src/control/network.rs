@@ -19,7 +19,6 @@ use super::ping::Trains;
 use super::{ControlFiles, NodeControl};
 use crate::channel::Reach;
 use crate::emulation::Port;
-use crate::tcp::poller::monotonic_time;
 
 pub struct ControlNetwork<'a> {
     pub control: &'a NodeControl,
@@ -92,7 +91,6 @@ impl<'a> ControlNetwork<'a> {
     pub fn deliver(&mut self, agent: &mut Agent) -> bool {
         let NodeControl { files, setup, keys, .. } = self.control;
         let (now, reach) = (files.block.now(), self.reach());
-        reach.brief(agent, monotonic_time());
         let mut needs_turn = false;
         for _ in 0..PACKETS_PER_TURN {
             let Ok(socket) = files.socket.get() else { break };
