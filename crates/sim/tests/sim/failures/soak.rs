@@ -62,6 +62,11 @@ fn every_promise_holds_while_nodes_share_hosts() {
 }
 
 #[test]
+fn every_promise_holds_while_machines_stall() {
+    all_pass(faults::FIRST_WITH_STALLS, SEEDS / 10);
+}
+
+#[test]
 fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
