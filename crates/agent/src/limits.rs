@@ -131,6 +131,8 @@ pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 pub const NEWS_RETRIES: u32 = 4;
 /// Pings that carry news out of turn: so many a second, and so many at once.
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
+/// How often a node tells all its neighbours of silences that have ended. News crosses 1,000 nodes in five hops.
+pub const RETURN_RATE: Rate = Rate { per_second: 10, burst: 1 };
 /// Beyond [`NEWS_RATE`], a node that has taken all errors so far is sent the next, while fewer than so many
 /// answers are awaited.
 pub const NEWS_WINDOW: usize = table(32, 2);
@@ -178,6 +180,8 @@ pub const THRIFTY_NODES: std::ops::RangeInclusive<usize> = 33..=256;
 pub const STALL_QUERY_GRACE: Duration = Duration::from_secs(1);
 /// The most stall queries that the view holds. Those about collectives have as much room again.
 pub const STALL_QUERIES: usize = table(1024, 4);
+/// After a view with more stall queries than this, the next wakes every rank. Finding the new ones would cost more.
+pub const COMPARED_STALL_QUERIES: usize = 128;
 /// If there are more stall queries than the view holds, they take turns of this length.
 pub const SHOWING_TURN: Duration = Duration::from_millis(500);
 /// The most stall queries that wait for their turn: more than the packets that a node is sent in a query's

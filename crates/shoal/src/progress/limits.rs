@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use shoal_wire::limits::THRONG_RANKS;
+
 /// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
 pub const SPIN_PASSES: u32 = 256;
 
@@ -39,7 +41,7 @@ pub const SHARED_CORE_ONE_IN: u32 = 4;
 /// hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
-/// How long a waiter sleeps instead of yielding, where its poll group has a poller.
+/// How long a waiter sleeps on its futex, deaf to other nodes. In a throng that is up to three turns of its core longer.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
 /// How long a caller yields on the short path before it leaves that, and how long in a poll group.
@@ -81,13 +83,17 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// What each rank adds to a [turn](super::turn) of its core, and the fewest and the most ranks that count.
-pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
-pub const SHORTEST_TURN_RANKS: usize = 16;
-pub const LONGEST_TURN_RANKS: usize = 64;
+/// A rank of a throng that has run for so long without a wait sleeps at once so many times. Where none has work, a wait is over
+/// after a few yields, and waking cores that have halted would take ten times as long.
+pub const WORK_TIME: Duration = Duration::from_micros(100);
+pub const SLEEPS_AFTER_WORK: u32 = 16;
 
-/// For so many turns a rank that waits beside a large call sleeps by itself. See journal/needless-wake-ups.md.
-pub const LARGE_CALL_TURNS: u32 = 16;
+/// What each rank of a throng adds to the wait for its core, and the most that the timers allow for.
+pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
+pub const LONGEST_QUEUEING_TIME: Duration = Duration::from_millis(64);
+
+/// The longest sleep of a caller with no timer to run. It bounds how long the engine lies idle if a signal handler takes the caller away.
+pub const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
