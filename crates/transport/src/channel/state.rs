@@ -467,8 +467,8 @@ impl<S> Channel<S> {
         }
     }
 
-    /// So many `bytes` have arrived after a stall of `wait`. The port is busy if they were large packets, and have met a queue or
-    /// been held up for longer than a few losses explain. It is too if any have met a queue that leaves no time for repairs.
+    /// So many `bytes` have arrived after a stall of `wait`. Any two of three signs show a busy port: a queue, large packets, and
+    /// a longer wait than a few losses or the round trip allow.
     #[inline]
     fn note_delivery(
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
@@ -481,8 +481,9 @@ impl<S> Channel<S> {
             return;
         }
         let (round_trip, now) = (cx.link.average_round_trip(&mut open.stream), cx.clock.now());
-        let (is_queued, is_large) = (cx.port(route.peer).time(round_trip), bytes >= BULK_BYTES);
-        if is_queued && (is_large || round_trip > Some(SLOW_ROUND_TRIP)) || is_large && wait >= HURRY_AFTER {
+        let is_long = wait >= HURRY_AFTER || round_trip > Some(SLOW_ROUND_TRIP);
+        let signs = [cx.port(route.peer).time(round_trip), bytes >= BULK_BYTES, is_long];
+        if signs.into_iter().filter(|&sign| sign).count() >= 2 {
             [cx.me, route.peer].into_iter().for_each(|end| cx.port(end).note_busy(now));
             // TCP passes, but the answer to a test or a check may come too late.
             cx.reach().note_pass(route.peer, now);
@@ -620,7 +621,7 @@ impl<S> Channel<S> {
             }
         };
         (self.watchdog.held_back, self.watchdog.was_connecting) = Default::default();
-        let round_trip = self.time_connect(cx, &mut stream);
+        let round_trip = self.time_connect(cx, &mut stream, index > 0);
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
             if open.observe(receipt) {
@@ -675,18 +676,21 @@ impl<S> Channel<S> {
     }
 
     /// Returns the round trip of a connect that has just opened. A queue shows a busy port only if either end is moving large
-    /// frames, since a route that has become longer looks the same.
+    /// frames, or it `has_overtaken` one that was lost. A route that has become longer looks the same otherwise.
     fn time_connect(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         connect: &mut S,
+        has_overtaken: bool,
     ) -> Duration {
         let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
         let latest = cx.link.round_trip(connect).or_else(|| cx.link.average_round_trip(connect));
         let (port, round_trip) = (cx.port(self.route.peer), latest.unwrap_or_default());
         port.time(earlier);
         self.watchdog.was_queued = port.time(latest);
-        if self.watchdog.was_queued && (self.watchdog.peer_has_inflow || cx.has_busy_port(cx.me)) {
+        if self.watchdog.was_queued
+            && (has_overtaken || self.watchdog.peer_has_inflow || cx.has_busy_port(cx.me))
+        {
             port.note_busy(cx.clock.now());
         }
         self.watchdog.note_answer(round_trip);

@@ -49,7 +49,7 @@ fn a_slow_and_lossy_link_is_not_broken_by_waits_for_a_core() {
 }
 
 #[test]
-fn nor_is_the_slowest_on_which_shorter_waits_are_not_excused() {
+fn nor_is_one_whose_round_trip_takes_100_ms() {
     assert_eq!(false_alarms(ms(50), ms(1500), 2000), 0);
     assert_eq!(false_alarms(ms(50), ms(700), 2000), 0);
 }
@@ -269,7 +269,7 @@ fn nor_that_of_a_slower_one() {
     assert!(short_frame_is_reported_in_time(weather, 0), "the report is late");
 }
 
-/// The same known issue: after a wait of a second, a quicker link is excused too.
+/// A known issue: after a wait of a second, the channel sees just what it would of a link that has lost its few tries.
 #[test]
 #[should_panic(expected = "late")]
 fn nor_do_longer_waits_put_off_that_of_a_quicker_one() {
@@ -282,7 +282,7 @@ fn nor_do_longer_waits_put_off_that_of_a_quicker_one() {
     );
 }
 
-/// The same known issue: after a wait of a second, longer frames are excused too.
+/// The same known issue.
 #[test]
 #[should_panic(expected = "late")]
 fn nor_that_of_a_size_limit() {

@@ -270,10 +270,10 @@ fn slowest_report_after_a_dead_flow(first_latency: Duration, latency: Duration) 
 }
 
 #[test]
-fn that_report_is_at_most_4_seconds_late_and_in_time_without_the_queue() {
+fn so_it_is_whenever_the_flow_dies() {
     for latency in [15, 100].map(ms) {
         assert!(slowest_report_after_a_dead_flow(latency, latency) <= ms(10_000), "{latency:?}");
-        assert!(slowest_report_after_a_dead_flow(ms(1), latency) <= ms(14_000), "{latency:?}");
+        assert!(slowest_report_after_a_dead_flow(ms(1), latency) <= ms(10_000), "{latency:?}");
     }
 }
 
@@ -398,6 +398,18 @@ fn nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost() {
     job.send(0, 1, 6000);
     assert!(job.run_until(MINUTE, |job| job.in_flight == 0));
     assert!(job.reports.is_empty(), "false alarm");
+}
+
+/// A known issue: the channel sees just what it would if that link lost a few packets in a row.
+#[test]
+#[should_panic(expected = "late")]
+fn a_size_limit_is_reported_in_time_if_round_trips_take_a_second() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather = Weather { latency: ms(500), passes_bytes: Some(1400), ..Weather::FINE };
+    job.send(0, 1, 6000);
+    let is_in_time = job.run_until(ms(10_000), |job| !job.reports.is_empty());
+    assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "twelve round trips have not ended it");
+    assert!(is_in_time, "the report is late");
 }
 
 /// A known issue: an answer would take as long as the promise allows.
