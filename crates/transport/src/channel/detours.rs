@@ -615,7 +615,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             return self.cx.link.close(stream, Ending::Abort);
         }
         // What has held the trial up, a queue or a wait for a core, will hold up the frames too.
-        if trial_time > TICK && !channel.watchdog.is_damaged() {
+        if trial_time > TICK && !channel.watchdog.is_damaged() || channel.is_crowded(&self.cx) {
             channel.watchdog.note_slow_detour();
         }
         self.end_attempts(|attempt| attempt.purpose == purpose);

@@ -270,10 +270,10 @@ fn slowest_report_after_a_dead_flow(first_latency: Duration, latency: Duration) 
 }
 
 #[test]
-fn so_it_is_whenever_the_flow_dies() {
+fn that_report_is_at_most_4_seconds_late_and_in_time_without_the_queue() {
     for latency in [15, 100].map(ms) {
         assert!(slowest_report_after_a_dead_flow(latency, latency) <= ms(10_000), "{latency:?}");
-        assert!(slowest_report_after_a_dead_flow(ms(1), latency) <= ms(10_000), "{latency:?}");
+        assert!(slowest_report_after_a_dead_flow(ms(1), latency) <= ms(14_000), "{latency:?}");
     }
 }
 
