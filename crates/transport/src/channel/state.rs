@@ -14,8 +14,8 @@ use super::datagram::Cargo;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, BULK_BYTES, CHEAP_FRAME_BYTES, CONNECTS, CROWDED_TIMEOUT, EVICTION_TIMEOUT, HURRY_AFTER,
-    LINK_TIMEOUT, LONGEST_ROUND_TRIP, MISSED_CONNECT_TIME, SIGNED_TIME, SLOW_ROUND_TRIP, TICK,
+    ACK_DELAY, BULK_BYTES, CHEAP_FRAME_BYTES, CONNECTS, CROWDED_TIMEOUT, EVICTION_TIMEOUT, FLOW_MEMORY,
+    HURRY_AFTER, LINK_TIMEOUT, LONGEST_ROUND_TRIP, MISSED_CONNECT_TIME, SIGNED_TIME, SLOW_ROUND_TRIP, TICK,
     TOLERATED_FAILURES, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
@@ -395,8 +395,11 @@ impl<S> Channel<S> {
         let is_first_record = has_heard && !open.has_heard;
         if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
-            if self.watchdog.was_queued && self.watchdog.peer_has_inflow {
-                cx.port(self.route.peer).note_busy(cx.clock.now());
+            // A port that was busy when the stall began is so for as long as frames stream in, even if no queue can be timed.
+            let (port, now) = (cx.port(self.route.peer), cx.clock.now());
+            let was_busy = self.watchdog.was_queued || port.calm(now) < self.watchdog.waited() + FLOW_MEMORY;
+            if was_busy && self.watchdog.peer_has_inflow {
+                port.note_busy(now.saturating_sub(FLOW_MEMORY));
             }
             if flags & OVERFLOWING != 0 {
                 cx.directory.note_overflowing(self.route.peer);
@@ -635,7 +638,7 @@ impl<S> Channel<S> {
             {
                 return cx.link.close(stream, Ending::Abort);
             }
-            self.watchdog.note_replacement(false);
+            self.watchdog.note_replacement(self.watchdog.peer_has_inflow);
         }
         let mut path = Path::Direct;
         // Only a trial may end a fallback to TCP. A handshake would wait behind all that the provider has yet to deliver.

@@ -465,7 +465,7 @@ fn a_moving_transpose_goes_round(weather: Option<Weather>, to: usize) {
     let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        assert!(transpose(&caller, BYTES).await, "no detour in time ERR {:?}", caller.now());
+        assert!(transpose(&caller, BYTES).await, "no detour in time");
         ends.borrow_mut()[caller.me()] = Some(caller.now());
         caller.compute(10 * LATENESS).await;
     });
