@@ -615,6 +615,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A link is reported while a third slow detour could carry its data](slow-detours-in-a-row.md)
 - [A link that was slow for a while cost RDMA for good](slow-link-costs-rdma-for-good.md)
 - [On libfabric, a slow link was taken for broken](slow-link-is-taken-for-broken-on-libfabric.md)
+- [Slow, full and crowded links were taken for broken, and damage was reported late](slow-links-were-taken-for-broken.md)
 - [A lossy link was called broken on a crowded machine](slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](slow-soundings.md)
 - [The receipt for output tore lines, and a slow reader kept a checkpoint](slow_reader_leaves_a_finished_jobs_checkpoint.md)

@@ -126,7 +126,8 @@ impl<S> Connection<S> {
                 std::mem::take(&mut self.has_read),
             );
         }
-        let is_half_greeted = self.is_welcomed() && !self.is_greeted();
+        let is_half_greeted =
+            if self.is_initiator { self.is_proved() && !self.has_heard } else { !self.is_proved() };
         !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
     }
 
@@ -140,11 +141,6 @@ impl<S> Connection<S> {
             std::mem::replace(&mut missing_bytes, rest) > 0
         };
         self.next.wrapping_sub(written.take_while(is_missing).count() as u32)
-    }
-
-    /// Whether all of the peer's handshake has come.
-    pub fn is_greeted(&self) -> bool {
-        self.is_proved() && (self.has_heard || !self.is_initiator)
     }
 
     pub fn has_unwritten_frames(&self, outbox: &Outbox) -> bool {

@@ -18,8 +18,8 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_ROUND_TRIP, LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME,
-    TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
+    HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_SKIP,
+    STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -616,7 +616,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         // What has held the trial up, a queue or a wait for a core, will hold up the frames too.
         if trial_time > TICK && !channel.watchdog.is_damaged() || channel.is_crowded(&self.cx) {
-            channel.watchdog.note_slow_detour();
+            channel.watchdog.excuse(HURRY_AFTER, LONGEST_EXCUSE);
         }
         self.end_attempts(|attempt| attempt.purpose == purpose);
         self.detours.searches += 2;

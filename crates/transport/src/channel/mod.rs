@@ -218,7 +218,7 @@ impl<L, C> Context<L, C> {
 
 impl<L, C: Clock> Context<L, C> {
     fn has_busy_port(&self, process: Process) -> bool {
-        self.port(process).is_busy(self.clock.now())
+        self.port(process).calm(self.clock.now()) < limits::FLOW_MEMORY
     }
 
     /// Whether only some connects to the peer's node are answered, and no queue explains that.

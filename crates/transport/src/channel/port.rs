@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{FLOW_MEMORY, QUEUE_DELAY};
+use super::limits::QUEUE_DELAY;
 
 /// When the port was last seen to be busy, in milliseconds, above the shortest round trip to it, in microseconds. Zero is unknown.
 /// The node's own port counts as busy whenever large frames pass it.
@@ -29,10 +29,6 @@ impl Port<'_> {
             0 => Duration::MAX,
             time => now.saturating_sub(Duration::from_millis(time)),
         }
-    }
-
-    pub fn is_busy(&self, now: Duration) -> bool {
-        self.calm(now) < FLOW_MEMORY
     }
 
     /// Takes note of a round trip, in case it is the shortest. Returns whether it has been through a queue.

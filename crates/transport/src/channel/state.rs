@@ -591,21 +591,6 @@ impl<S> Channel<S> {
         }
     }
 
-    /// The first of `connects` that has opened. Those before it that have failed are closed.
-    fn find_open_connect(&mut self, link: &mut impl Link<Stream = S>) -> Option<usize> {
-        let mut index = 0;
-        loop {
-            match link.is_open(self.connects.get_mut(index)?) {
-                Ok(true) => return Some(index),
-                Ok(false) => index += 1,
-                Err(error) => {
-                    link.close(self.connects.remove(index), Ending::Abort);
-                    self.fail_connect(error.kind());
-                }
-            }
-        }
-    }
-
     /// The first connect to open becomes the connection, unless there is one that has come back to life.
     ///
     /// Where the link is merely full, the standby's SYN has queued behind the connection's data, whose
@@ -613,7 +598,18 @@ impl<S> Channel<S> {
     /// the old.
     #[cold]
     fn advance_connects(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        let Some(index) = self.find_open_connect(&mut cx.link) else { return };
+        let mut index = 0;
+        loop {
+            match self.connects.get_mut(index).map(|stream| cx.link.is_open(stream)) {
+                None => return,
+                Some(Ok(true)) => break,
+                Some(Ok(false)) => index += 1,
+                Some(Err(error)) => {
+                    cx.link.close(self.connects.remove(index), Ending::Abort);
+                    self.fail_connect(error.kind());
+                }
+            }
+        }
         let mut stream = self.connects.remove(index);
         self.drop_connects(&mut cx.link);
         let ends = match cx.link.addresses(&mut stream) {

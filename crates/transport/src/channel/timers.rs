@@ -50,14 +50,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.channels.get(&route).is_some_and(|channel| pay(channel.watchdog.urgency()))
     }
 
-    /// Standbys are opened at a random time before the next tick. If all were opened at the tick, their first
-    /// packets would crowd each other out of a short queue, or meet the same burst of other packets, every
-    /// time.
-    fn plan_standby(&mut self, route: Route, now: Duration) {
-        let time = now + self.part_of(self.next_multiple(now, TICK) - now);
-        self.standbys_due.insert((time, route));
-    }
-
     /// Pauses a channel for `pause` and up to half as long again, so that channels which failed together do
     /// not come back together.
     pub(super) fn pause(&mut self, route: Route, pause: Duration) {
@@ -173,7 +165,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         stalled.sort_unstable();
         for (_, route) in stalled {
             if self.pay_for_repair(route) {
-                self.plan_standby(route, now);
+                // Not at the tick, where all first packets would crowd each other out of a short queue every time.
+                let time = now + self.part_of(self.next_multiple(now, TICK) - now);
+                self.standbys_due.insert((time, route));
             }
         }
         self.tick_tunnels(step);

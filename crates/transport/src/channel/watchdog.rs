@@ -384,7 +384,7 @@ impl Watchdog {
     }
 
     /// Brings the stall down to `rest`, unless more than `allowance` would then have been excused in all.
-    fn excuse(&mut self, rest: Duration, allowance: Duration) {
+    pub fn excuse(&mut self, rest: Duration, allowance: Duration) {
         let part =
             self.stall.saturating_sub(rest).min(allowance.min(LONGEST_EXCUSE).saturating_sub(self.excused));
         (self.stall, self.excused) = (self.stall - part, self.excused + part);
@@ -405,11 +405,6 @@ impl Watchdog {
         let tries = if round_trip > SLOW_ROUND_TRIP { round_trip * OWED_ROUND_TRIPS } else { Duration::ZERO };
         let is_absent = self.was_suspended && self.absence >= LONGEST_TICK && !self.is_damaged();
         self.excuse(Duration::ZERO, tries + self.absence * is_absent.into());
-    }
-
-    /// Gives the channel time for another try on a detour that is known to work, however slowly.
-    pub fn note_slow_detour(&mut self) {
-        self.excuse(HURRY_AFTER, LONGEST_EXCUSE);
     }
 
     /// How long a connection must work before its receipts count as progress. That grows without bound in the

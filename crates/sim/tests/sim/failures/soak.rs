@@ -140,9 +140,8 @@ fn no_error_is_due_for_a_revocation_whose_rank_is_killed_inside_the_call() {
     all_pass(5_500_720_002_371, 1);
 }
 
-/// A known issue: see journal/bugs/detour-behind-a-pause.md. Once it is mended, expect no panic.
+/// See journal/bugs/detour-behind-a-pause.md.
 #[test]
-#[should_panic(expected = "the pause put off the detour")]
 fn data_takes_a_detour_in_time_though_its_sender_pauses() {
     assert!(detour_is_in_time(Duration::ZERO), "it is late even with no pause");
     assert!(detour_is_in_time(Duration::from_secs(7)), "the pause put off the detour");
