@@ -18,12 +18,14 @@ Process 0 opens connections to those seven, as it did in jobs of over 20 nodes, 
 
 ## Results
 
-Sixteen real machines of 8x64 on 8 cores, **measured** with draft builds. Bare TCP gave a node 120 to 155 Mbit/s.
+Sixteen real machines of 8x64 on 8 cores, **measured** with draft builds. The rows are of different machines, and the first had a starved one.
 
-| | Hop, ms | A node's rate, Mbit/s | Measuring took, s |
-|---|---|---|---|
-| The rate from the farthest host | 2.5, 2.5 | 128, **32** | 1.8, 2.6 |
-REAL
+| | Hop, ms | A node's rate, Mbit/s | An eighth of bare TCP's | Measuring took, s | The whole start, s | The old start, s |
+|---|---|---|--:|---|---|--:|
+| The rate from the farthest host | 2.5, 2.5 | 128, **32** | 120 | 1.8, 2.6 | 5.8, 6.5 | 3.8 |
+| From the nearest | 0.8, 0.8 | 252, 200 | 233 | 0.52, 0.43 | 2.8, 2.6 | 2.1 |
+
+So start-up is about half a second slower there. The survey takes 22 ms of that, and most of the rest goes to timing the port, which was not done before.
 
 crowded.sh, **emulated**, one run each on a busy machine. A transpose's limit is 3.2 s.
 
