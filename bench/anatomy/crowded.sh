@@ -41,7 +41,7 @@ echo "the limit of a step: its computing, for $((ranks / each)) ranks in turn"
 launchers=()
 for ((machine = 0; machine < MACHINES; machine++)); do
     own=${cores[*]:machine*each:each}
-    ip netns exec "m$machine" unshare --uts taskset -c "${own// /,}" sh -c 'hostname "$0" && exec "$@"' "m$machine" \
+    ip netns exec "m$machine" unshare --uts taskset -c "${own// /,}" sh -c "hostname m$machine && exec \"\$@\"" - \
         "$prefix/bin/shoal" run --machines "$MACHINES" --machine "$machine" --job crowded --rendezvous 10.200.0.1:7000 \
         --secret-file "$folder/secret" --layout "$LAYOUT" -- "${PROGRAM:-$folder/costs}" "$@" &
     launchers+=($!)
