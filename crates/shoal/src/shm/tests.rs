@@ -274,13 +274,13 @@ fn a_signal_of_a_large_call_wakes_only_those_whom_it_lets_go_on() {
 }
 
 #[test]
-fn another_thread_ends_a_sleep_on_the_doorbell_and_rings_nobody_who_is_awake() {
+fn another_thread_ends_a_sleep_on_the_doorbell_even_if_a_ring_has_been_taken() {
     let ([sleeper], _) = node(1);
-    sleeper.waker()();
-    assert!(!is_rung(sleeper.doorbell(), 0));
     sleeper.announce_sleep(&[]);
-    sleeper.waker()();
-    assert!(is_rung(sleeper.doorbell(), 0));
+    for _ in 0..2 {
+        sleeper.waker()();
+        assert!(is_rung(sleeper.doorbell(), 0));
+    }
 }
 
 /// Waking all who wait for the reader took a flooded one 300 us for each message.
@@ -306,7 +306,8 @@ fn room_in_a_ring_wakes_only_those_who_found_it_full() {
 #[test]
 fn one_process_wakes_more_sleepers_than_a_socket_can_have_rings_in_flight() {
     let secret = Secret::random().unwrap();
-    let doorbells: Vec<_> = (0..320).map(|local| Doorbell::new(secret.clone(), 0, local).unwrap()).collect();
+    let doorbells: Vec<_> =
+        (0..320).map(|local| Doorbell::new(secret.clone(), 0, local, 320).unwrap()).collect();
     (1..doorbells.len()).for_each(|sleeper| doorbells[0].ring(sleeper));
     assert!(doorbells[1..].iter().all(|doorbell| is_rung(doorbell, 0)));
 }
