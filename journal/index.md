@@ -16,7 +16,7 @@
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
 - [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
-- [whole-network](whole-network.md): it measures with the farthest host of a survey, and divides a port among its nodes. [changed-tests-network](changed-tests-network.md) has a test that changed beside that.
+- [whole-network](whole-network.md): it measures with the farthest host of a survey, and divides a port among its nodes. [changed-tests-network](changed-tests-network.md) has the tests that changed.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
 - [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.

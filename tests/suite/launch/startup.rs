@@ -14,13 +14,23 @@ fn shoal_run_starts_as_many_ranks_as_the_layout_has() {
     assert_eq!(Program::test("messages").job("tags").layout("7,1,5,3").run().assert_passed(), 16);
 }
 
-/// Only the first three nodes exchange data in start-up. The error says how long it was waited for.
+/// Of ten nodes, start-up exchanges no data with node 4. The error says how long it was waited for.
 #[test]
 fn a_node_that_is_cut_off_from_the_start_is_named_in_time() {
-    let job = Program::test("messages").job("tags").layout("5x1").options("--fault cut:node=4@launch+0ms");
+    let job = Program::test("messages").job("tags").layout("10x1").options("--fault cut:node=4@launch+0ms");
     let run = job.out_of_turn(Duration::from_secs(120)).run();
     let is_timely = [" in 7 s", " in 8 s", " in 9 s"].iter().any(|time| run.stderr.contains(time));
     assert!(!run.status.success() && is_timely && run.stderr.contains("node4"), "{run}");
+}
+
+#[test]
+fn so_is_one_with_which_start_up_measures() {
+    let job = Program::test("messages").job("tags").layout("5x1").options("--fault cut:node=4@launch+0ms");
+    let run = job.out_of_turn(Duration::from_secs(120)).run();
+    let is_timely = [" for 7.", " for 8.", " for 9.", " in 7 s", " in 8 s", " in 9 s"]
+        .iter()
+        .any(|time| run.stderr.lines().any(|line| line.contains(time) && line.contains("node4")));
+    assert!(!run.status.success() && is_timely, "{run}");
 }
 
 #[test]
