@@ -52,7 +52,7 @@ pub const DRY_PERCENT: u64 = 80;
 pub const HASTY_WAITS: u64 = 2;
 
 /// Where ranks queue for their cores, credit may take so many times as long if no step waits behind it.
-pub const LONE_CREDIT_TIMES: usize = 4;
+pub const LONE_CREDIT_TIMES: usize = 2;
 
 /// Credit covers a delay of so many writes, beyond the lead.
 pub const CREDIT_WRITES: u64 = 4;

@@ -50,11 +50,11 @@ fn two_full_nodes_trade_four_slabs_and_their_grants() {
     }
 }
 
-/// The time of the second of two calls among three nodes of eight, over the least that their links allow. Credit takes 40 ms
-/// to come back, in which a link carries over six of the narrowest windows.
+/// The time of the second of two calls among three nodes of eight, over the least that their links allow. Credit takes 24 ms
+/// to come back, in which a link carries four of the narrowest windows.
 fn slowdown(machine: Machine, call: impl Fn(usize) -> Call) -> f64 {
     let mut setup = Setup { machine, ..Setup::new(&Layout::block(&[8; 3]), 1) };
-    (setup.hardware.latency, setup.hardware.link_bytes_per_second) = (Duration::from_millis(20), 32e6);
+    (setup.hardware.latency, setup.hardware.link_bytes_per_second) = (Duration::from_millis(12), 32e6);
     let longest = Cell::new(Duration::ZERO);
     let program = async |caller: Caller| {
         let (world, input) = (caller.world().await, vec![1; 24 * BLOCK_BYTES]);
