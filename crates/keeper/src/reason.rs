@@ -103,10 +103,8 @@ pub fn note(reason: &mut Option<Reason>, other: Reason) {
     }
 }
 
-/// Gives all keepers the likeliest cause that any knows. All of them call it.
-pub fn share(comm: &Communicator, cause: &mut Option<Reason>) -> Result {
-    if let Some(witness) = sharing::heaviest(comm, cause.as_ref().map_or(0, |it| it.kind as u32))? {
-        *cause = sharing::broadcast(comm, cause, witness)?;
-    }
+/// Gives all keepers the likeliest cause that any knows, and the greatest of each of the `facts`. All of them call it.
+pub fn share(comm: &Communicator, cause: &mut Option<Reason>, facts: &mut [u64]) -> Result {
+    *cause = sharing::heaviest(comm, cause.as_ref().map(|it| (it.kind as u8, it)), facts)?;
     Ok(())
 }

@@ -82,12 +82,18 @@ pub const FIRST_WITH_MODELS: u64 = 7_000_000_000_000;
 /// From this seed on, ranks do as in those of models, and one lane is slower than the other.
 pub const FIRST_WITH_A_LAGGING_LANE: u64 = 8_000_000_000_000;
 
+/// From this seed on, ranks do as in those of models, on crowded hosts that each have several nodes.
+pub const FIRST_WITH_SHARED_HOSTS: u64 = 8_500_000_000_000;
+
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 pub use outages::FIRST_WITH_DEATHS_AMONG_THREE_RACKS;
 
 /// From this seed on, new nodes apply to join, on every side of the faults.
 pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;
+
+/// From this seed on, whole machines stall for up to six seconds: one, a rack or all. In half of the runs nothing else happens.
+pub const FIRST_WITH_STALLS: u64 = 10_000_000_000_000;
 
 /// The first seed of each kind in a [mixed](mixed_seed) soak, and its share in percent. Seeds with weather or many nodes cost too much for one.
 const MIX: [(u64, u64); 8] = [
@@ -176,7 +182,7 @@ impl fmt::Display for Failure {
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
     let trial = match seed {
         FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES => overlaps::trial,
-        FIRST_WITH_JOINS.. => joins::trial,
+        FIRST_WITH_JOINS..FIRST_WITH_STALLS => joins::trial,
         FIRST_WITH_OUTAGES..FIRST_WITH_JOINS => outages::trial,
         _ => trial,
     };
@@ -189,14 +195,17 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
+    let has_stalls = seed >= FIRST_WITH_STALLS;
+    let seed = if has_stalls { like_a_stalled(seed) } else { seed };
     // In all else such a seed is like one with every call.
     let is_model = seed >= FIRST_WITH_MODELS;
-    let has_lagging_lane = seed >= FIRST_WITH_A_LAGGING_LANE;
+    let has_shared_hosts = seed >= FIRST_WITH_SHARED_HOSTS;
+    let has_lagging_lane = seed >= FIRST_WITH_A_LAGGING_LANE && !has_shared_hosts;
     let has_detours = seed >= FIRST_WITH_DETOURS && !is_model;
     let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
     let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
     let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
-        ..FIRST_WITH_WEATHER => small_layout,
+        ..FIRST_WITH_WEATHER if !has_stalls => small_layout,
         FIRST_WITH_MANY_NODES.. => layout_of_many_nodes,
         _ if seed.is_multiple_of(5) => middling_layout,
         _ => small_layout,
@@ -208,6 +217,11 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         seed >= FIRST_WITH_MANY_NODES && (nodes > 128 || setup.nodes.len() > 512 || rng.u8(..4) > 0);
     if has_weather {
         setup.hardware = setup.hardware.in_random_weather(nodes, &mut rng);
+    }
+    if has_shared_hosts {
+        (setup.hardware.crowding, setup.machine.host_nodes) = (64, rng.usize(2..=3));
+        let hosts = nodes.div_ceil(setup.machine.host_nodes);
+        setup.algorithm = Some(format!("exchange:radix={hosts},cohosted={}", setup.machine.host_nodes));
     }
     if has_lagging_lane {
         setup.hardware.lane_delays[rng.usize(..2)] = Duration::from_millis(pick(&mut rng, [1, 20]));
@@ -234,6 +248,9 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let history = RefCell::new(History::new(&setup));
     let mut schedule = Schedule::new(&setup, seed, rng.fork());
     schedule.has_detours = has_detours;
+    if has_stalls {
+        schedule.draw_stalls();
+    }
     let script = Script {
         seed: rng.u64(..),
         has_every_call,
@@ -270,6 +287,16 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let pace = has_weather.then(|| Pace::new(&world.hosts));
     detours::mark_detours(&mut history.borrow_mut(), &world.hosts);
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
+}
+
+/// The seed whose kind of job and network a seed with stalls has.
+fn like_a_stalled(seed: u64) -> u64 {
+    let first = match seed / 20 % 100 {
+        99 if seed.is_multiple_of(10) => FIRST_WITH_MANY_NODES,
+        round if round % 25 == 4 => FIRST_WITH_WEATHER,
+        _ => FIRST_WITH_EVERY_CALL,
+    };
+    first + seed % 20
 }
 
 /// The workers' places, and the number of spares.
