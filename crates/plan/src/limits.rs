@@ -24,6 +24,10 @@ pub const NOTE_BYTES: usize = COUNTER_STRIDE_BYTES - COUNTER_BYTES;
 /// The most ranks on one node.
 pub const NODE_RANKS: usize = 4096;
 
+/// From so many ranks to a core they are a *throng*. A yield then costs as much as a sleep, since the caches are cold, and keeps
+/// a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
+pub const THRONG_RANKS: usize = 16;
+
 /// Where in shared space the counter of a local rank's strand lies, on a node of `locals` ranks.
 pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize {
     (strand * locals + local) * COUNTER_STRIDE_BYTES

@@ -3,7 +3,7 @@
 //! It is all in integers. In floating point, ranks whose programs had set different rounding modes would break
 //! a tie differently, run different algorithms and wait for each other for ever.
 
-use crate::limits::{DIRECT_PEERS, LINE_BYTES, MESSAGE_BYTES, TRANSPOSE_RING_BYTES};
+use crate::limits::{DIRECT_PEERS, LINE_BYTES, MESSAGE_BYTES, THRONG_RANKS, TRANSPOSE_RING_BYTES};
 
 /// The parameters of links and cores. Every member of a communicator must hold the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,9 +120,6 @@ const OVERLAPPED_MISSES: usize = 5;
 /// What a core spends on changing from one yielding process to the next.
 const SWITCH_NS: usize = 2_000;
 
-/// From so many ranks to a core on, credit waits far longer for cores than for the network.
-const QUEUEING_RANKS: usize = 16;
-
 /// What each rank adds to the time in which credit should come back, where ranks queue for cores. See journal/credit-in-turns.md.
 const RANK_CREDIT_NS: usize = 300_000;
 
@@ -216,7 +213,7 @@ impl Machine {
 
     /// Whether ranks queue for their cores. An all-to-all then goes by nothing that start-up has read of the link.
     pub fn has_core_queues(&self) -> bool {
-        self.crowding >= QUEUEING_RANKS
+        self.crowding >= THRONG_RANKS
     }
 
     /// How long credit should take to come back where ranks queue for their cores: about a turn of them all, if each

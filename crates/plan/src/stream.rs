@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use crate::bands::{Bands, Position};
-use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, stride};
 use crate::hold::Hold;
 use crate::{BufferOffset, Layout, Node, Rank, Space, Step, Strand};
 
@@ -103,6 +103,8 @@ pub(crate) struct Stream {
     posts_ahead: bool,
     /// Whether its ranks [queue for their cores](Self::queueing).
     is_queueing: bool,
+    /// From one target to the next.
+    stride: usize,
     /// A slab [is the credit](Self::credited_by_data) for the one that goes the other way so many rounds later.
     credit_rounds: Option<usize>,
     hold: Hold,
@@ -154,6 +156,7 @@ impl Stream {
             is_carried_by_all: false,
             posts_ahead: false,
             is_queueing: false,
+            stride: 1,
             credit_rounds: None,
             rotates: false,
             hold: Hold::default(),
@@ -211,9 +214,13 @@ impl Stream {
     /// For a stream that [posts ahead](Self::posting_ahead) into a ring of `depth`, among ranks that queue for their cores. The
     /// engine finds the window by [timing](Step::Milestone) the stream, and a leader waits first for what comes last, so that it
     /// is woken once. So many `leaders` share the slabs.
+    ///
+    /// Each target is far from the last few. Nodes in a row share a host, and one that is late would otherwise hold up whole
+    /// windows, and not a slab of each. The stream must be between all pairs of nodes.
     pub fn queueing(self, depth: usize, leaders: usize) -> Self {
         let spread = leaders.div_ceil(self.peers().max(1));
-        Self { is_queueing: true, widest_slabs: depth, most_leaders: leaders, spread, ..self }
+        let stride = stride(self.layout.nodes());
+        Self { is_queueing: true, stride, widest_slabs: depth, most_leaders: leaders, spread, ..self }
     }
 
     /// For a stream that [posts ahead](Self::posting_ahead) between all pairs of nodes, into a ring of `depth`. If half of that holds
@@ -228,7 +235,9 @@ impl Stream {
 
     /// Lets the slots of a ring of `depth` [serve as the copies](Hold) for sending again.
     pub fn holding_slots(self, depth: usize) -> Self {
-        Self { hold: Hold::new(depth, self.slab_count()), ..self }
+        // The rest of the ring is how far other slabs can get ahead of one whose receiver is late.
+        let is_brief = self.is_queueing && depth < self.slab_count();
+        Self { hold: Hold::new(if is_brief { depth / 2 } else { depth }, self.slab_count()), ..self }
     }
 
     /// Numbers the slabs of a pair of nodes, as their rounds do. But each pair starts at another number, so that slabs whose
@@ -264,7 +273,7 @@ impl Stream {
 
     fn round_and_shift(&self, slab_index: usize) -> (usize, usize) {
         let position = self.bands.position(slab_index);
-        (position.round, self.bands.shift(position))
+        (position.round, self.bands.shift(position) * self.stride % self.layout.nodes())
     }
 
     /// The slabs of a round that this node has, given the `shifts` of its peers. With several bands it has all.

@@ -12,9 +12,7 @@ pub const ERROR_DEADLINE: Duration = Duration::from_secs(10);
 /// The promise for an agree, a shrink or a rebuild.
 pub const AGREEMENT_DEADLINE: Duration = Duration::from_secs(30);
 
-/// From so many ranks to a core they are a *throng*. A yield then costs as much as a sleep, since the caches are cold, and keeps
-/// a rank with work waiting. So a waiter sleeps at once. See journal/one-sleeper.md.
-pub const THRONG_RANKS: usize = 16;
+pub use shoal_plan::limits::THRONG_RANKS;
 
 /// The sum of `times`, in a constant.
 pub const fn sum(times: &[Duration]) -> Duration {
