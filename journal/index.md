@@ -79,6 +79,7 @@
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs two fifths less processor time when ranks wake only for work.
+- [credit-in-turns](credit-in-turns.md): where ranks queue for cores, a transpose has long slabs, a few leaders, scattered peers and a window that is timed as it runs.
 - [one-sleeper](one-sleeper.md): a waiter sleeps by itself on all its sources, and a step on a crowded core costs under half as much.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
