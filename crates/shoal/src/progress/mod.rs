@@ -320,7 +320,7 @@ impl Runtime {
         mut finish: impl FnMut(&mut State) -> Option<T>,
     ) -> T {
         state.backoff.renew();
-        let mut is_tired = false;
+        let (mut is_tired, mut has_slept) = (false, false);
         loop {
             let may_sleep = std::mem::take(&mut is_tired);
             state.end_standstill();
@@ -342,6 +342,10 @@ impl Runtime {
                 state.sleepers.wake();
             }
             if respite == Respite::Sleep && !state.is_stopped {
+                if !std::mem::replace(&mut has_slept, true) {
+                    // The start of its call may have completed another thread's request without any pass.
+                    state.sleepers.wake();
+                }
                 // That may end the wait, so it looks once more.
                 state.tick_before_sleep();
                 is_tired = true;

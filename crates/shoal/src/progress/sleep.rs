@@ -132,11 +132,13 @@ impl Runtime {
             return state;
         }
         let now = Instant::now();
-        let mut timeout = state.time_to_timers(now);
-        if is_on_futex {
-            // The service thread wakes it for connections and views. Frames that nobody waits for lie unread this long.
-            timeout = timeout.clamp(SHORT_SLEEP_TIME, SHORT_SLEEP_TIME + 3 * state.alarm.queueing_time);
-        }
+        // The service thread wakes it for connections and views. Frames that nobody waits for lie unread this long.
+        let deaf_time = SHORT_SLEEP_TIME + 3 * state.alarm.queueing_time;
+        let timeout = match is_on_futex {
+            true if deaf_time == SHORT_SLEEP_TIME => deaf_time,
+            true => state.time_to_timers(now).clamp(SHORT_SLEEP_TIME, deaf_time),
+            false => state.time_to_timers(now),
+        };
         let watch = state.begin_watch(now, timeout);
         drop(state);
 
