@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::limits::{
     AGREEMENT_ONE_IN, CORE_SPREAD, DOUBTFUL_SAMPLES, DOUBTFUL_SERIES_TIME, LARGEST_PARAMETER, LONG_SAMPLES,
-    SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
+    SENDING_SERIES_TIME, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
 };
 use crate::Failure;
 
@@ -17,9 +17,10 @@ pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
     series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4].min(2 * samples[0]))
 }
 
-/// The least of many samples, for work that noise can only make longer.
-pub fn least(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
-    series(SHORT_SAMPLES, sample).map(|samples| samples[0])
+/// The least of many samples, for work that noise can only make longer. Each takes a trip, so long hops get fewer.
+pub fn least(hop_ns: usize, sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    let trips = nanoseconds(SENDING_SERIES_TIME) / (2 * hop_ns).max(1);
+    series(trips.clamp(LONG_SAMPLES, SHORT_SAMPLES), sample).map(|samples| samples[0])
 }
 
 /// The least of a few samples.
