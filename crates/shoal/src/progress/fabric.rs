@@ -178,6 +178,11 @@ impl RealFabric {
         }
     }
 
+    /// See [`Network::set_watched`].
+    pub fn set_watched(&mut self, is_watched: bool) {
+        self.network.set_watched(is_watched);
+    }
+
     /// See [`Network::tick_early`].
     pub fn tick_early(&mut self, lead: Duration) {
         self.network.tick_early(lead);

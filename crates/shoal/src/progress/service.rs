@@ -141,6 +141,7 @@ impl Service {
             state.sleepers.wake_watcher();
             return Sleep::default();
         }
+        state.set_watched(false);
         loop {
             let has_moved = self.drive(state);
             state.answer_questions(false);

@@ -139,6 +139,7 @@ impl Runtime {
             true => state.time_to_timers(now).clamp(SHORT_SLEEP_TIME, deaf_time),
             false => state.time_to_timers(now),
         };
+        state.set_watched(!is_on_futex);
         let watch = state.begin_watch(now, timeout);
         drop(state);
 

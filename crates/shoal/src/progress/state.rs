@@ -62,6 +62,8 @@ pub struct State {
     pub(super) is_dozing: bool,
     /// There may be work that the last tick knew nothing of.
     is_tick_stale: bool,
+    /// Whether a caller has slept on the sockets since any last left. The channels then need no timer to have their frames read.
+    is_watched: bool,
     /// Passes of progress. They are counted across calls, so that a stream of short calls does the
     /// housekeeping too.
     passes: u32,
@@ -92,6 +94,7 @@ impl State {
             on_tick: None,
             is_dozing: true,
             is_tick_stale: false,
+            is_watched: false,
             passes: 0,
             short_calls: ShortCalls::default(),
             idle_memory: IdleMemory::default(),
@@ -238,7 +241,7 @@ impl State {
                 drop(state);
                 exit::watch_this_thread();
             }
-        } else if state.is_dozing | state.alarm.has_work_out() | state.alarm.is_far() {
+        } else if state.is_dozing | state.alarm.has_work_out() | state.alarm.is_far() | state.is_watched {
             state.housekeeping(Self::leave_nothing_pending);
         }
     }
@@ -253,6 +256,7 @@ impl State {
 
     #[inline(never)]
     fn hand_over(&mut self) {
+        self.set_watched(false);
         let now = Instant::now();
         // A caller that keeps coming back keeps the service thread off, so it must not go on for long without a pass.
         let longest = if self.engine.serves_windows() { WINDOW_TAKEOVER_TIME / 2 } else { TAKEOVER_TIME };
@@ -266,6 +270,7 @@ impl State {
 
     #[inline(never)]
     fn leave_nothing_pending(&mut self) {
+        self.set_watched(false);
         let now = Instant::now();
         if self.alarm.has_work_out() {
             self.alarm.take_back(now, self.sleepers.is_empty());
@@ -275,6 +280,13 @@ impl State {
         if self.is_dozing {
             self.expect_tick(now);
             self.alarm.put_off(now);
+        }
+    }
+
+    #[inline]
+    pub fn set_watched(&mut self, is_watched: bool) {
+        if std::mem::replace(&mut self.is_watched, is_watched) != is_watched {
+            self.engine.fabric().set_watched(is_watched);
         }
     }
 
