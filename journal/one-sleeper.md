@@ -37,7 +37,11 @@ A bare allreduce went from 0.59 ms on a core to 0.13 to 0.15, and from 43 ms to 
 Counters in that build said what ended a rank's sleeps in a step: 2.2 times its sockets, 1.6 its doorbell, 0.8 its futex, 1.3 a timer, most often for a loss, and 1.1 the futex's own limit of 74 ms.
 So that limit is now 200 ms at 64 ranks to a core, and the engine's tick may be two turns late. A caller that is woken for work runs it on the way.
 
-LOCAL
+With that, and with a step's own changes to its plan and its packets, a step cost a rank 0.55 ms and 2.8 sleeps in a third set, and took 64 ms. The two were not timed apart.
+No function of the library has over 2% of that profile.
+
+On one machine, release builds, three runs in turn: with a core for each rank an allreduce on 1x6 took 0.88 to 1.08 us before and 0.90 to 1.02 after, and a halo 1.64 to 1.74 and 1.66 to 1.76.
+On 2x3 they took 9.6 to 9.9 and 9.5 to 10.3, and 11.7 to 13.2 and 13.6 to 14.1. In further runs the halo took 11.3 to 13.8 and 11.5 to 15.2. The host was too busy to time 2 to 32 ranks to a core: runs of one build differed a hundredfold.
 
 ## What failed, and wrong guesses
 
