@@ -41,7 +41,7 @@ pub const SHARED_CORE_ONE_IN: u32 = 4;
 /// hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
-/// How long a waiter sleeps on its futex, deaf to other nodes, beyond the time for which it may queue for its core.
+/// How long a waiter sleeps on its futex, deaf to other nodes. In a throng that is up to three turns of its core longer.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
 /// How long a caller yields on the short path before it leaves that, and how long in a poll group.
@@ -82,6 +82,11 @@ pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A rank of a throng that has run for so long without a wait sleeps at once so many times. Where none has work, a wait is over
+/// after a few yields, and waking cores that have halted would take ten times as long.
+pub const WORK_TIME: Duration = Duration::from_micros(100);
+pub const SLEEPS_AFTER_WORK: u32 = 16;
 
 /// What each rank of a throng adds to the wait for its core, and the most that the timers allow for.
 pub const RANK_TURN_TIME: Duration = Duration::from_millis(1);
