@@ -47,7 +47,7 @@ pub fn are_parameters(text: &str) -> bool {
     matches!(
         keys.as_deref(),
         Some(
-            ["radix", "leaders" | "cohosted", "chunks"]
+            ["radix", "leaders", "chunks"]
                 | ["radix", "leaders" | "cohosted" | "chunks"]
                 | ["copies", "banded"]
                 | ["radix" | "copies" | "chunks"]

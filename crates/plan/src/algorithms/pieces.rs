@@ -23,7 +23,7 @@ use crate::builder::{PlanBuilder, await_one, copy, cut_bytes};
 use crate::limits::{
     DIRECT_PEERS, MARK_BITS, MESSAGE_BYTES, NOTE_BYTES, RING_BYTES, UNCREDITED_BYTES, staging_offset,
 };
-use crate::{BufferOffset, Call, Candidate, Collective, Cost, Problem, Space, Step, Strand};
+use crate::{BufferOffset, Call, Candidate, Collective, Cost, Machine, Problem, Space, Step, Strand};
 
 /// More strands would each have to take smaller pieces, and so send more messages.
 const MOST_ABREAST: usize = 4;
@@ -66,7 +66,9 @@ pub(super) fn candidates(problem: &Problem, whole: impl Fn(&Problem) -> Vec<Cand
             let abreast = MOST_ABREAST.min(count).min(by_credit).min(2 * RING_BYTES / staged_bytes);
             (abreast > 0).then_some(Pieces { piece, collective, count, abreast })
         };
-        let all = whole(&Problem { call: Call::new(collective, bytes), ..problem.clone() });
+        // Long data is spread over all nodes, and not gathered by one of each host.
+        let machine = Machine { host_nodes: 1, ..problem.machine };
+        let all = whole(&Problem { call: Call::new(collective, bytes), machine, ..problem.clone() });
         let pieces = all.into_iter().filter_map(fitting).min_by_key(|it| it.cost(problem).weight())?;
         let (name, cost) = (format!("{},chunks={count}", pieces.piece.name), pieces.cost(problem));
         Some(Candidate::new(name, cost, problem, move |builder| pieces.strands(builder)))

@@ -7,8 +7,8 @@
 //!
 //! The timers wake nobody while the program computes. They are looked at when the process waits, as it soon does if its peer is stuck.
 //!
-//! Among a [throng](THRONG_RANKS) of ranks, a step is as long as the kernel's own timer, and most acknowledgements are a step late.
-//! So a process there sends no datagrams, and starts no timers until it has lost a packet. See journal/crowded-steps.md.
+//! In a [throng](THRONG_RANKS), a halo's acknowledgement is a step late, and a step outlasts the timer. So there only the few frames of
+//! collectives go as datagrams, and no other has a timer until the process has lost a packet. See journal/crowded-steps.md.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -149,7 +149,7 @@ impl LossClock {
 /// One connection's timer.
 #[derive(Default)]
 pub(super) struct LossTimer {
-    /// `None` if the round trip is unknown, or if the kernel's own timer will do.
+    /// `None` if the round trip is unknown, or so long that the kernel's own timer will do.
     timeout_ns: Option<u64>,
     /// The running time at which the round trip was last asked for.
     measured_at: Option<Duration>,
@@ -180,9 +180,7 @@ impl LossTimer {
     /// Asks the link about the stream, which is done once a tick.
     #[cold]
     fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
-        let is_timed = cx.loss_clock.has_lost || !cx.loss_clock.is_in_throng();
-        let round_trip = is_timed.then(|| cx.link.usual_round_trip(stream)).flatten();
-        let round_trip = round_trip.filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
+        let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
         let timeout = round_trip.map(|time| cx.loss_clock.timeout(route.lane, time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
         self.patience = self.patience.saturating_sub(1);
@@ -232,7 +230,9 @@ impl<S> Channel<S> {
         }
         cx.loss_clock.advance(cx.clock.now());
         (timer.started_ns, timer.expiries) = (cx.loss_clock.now_ns, 0);
-        timer.list(self.route, &mut cx.loss_clock);
+        if !cx.loss_clock.is_in_throng() || cx.loss_clock.has_lost || open.datagrams.skipped > 0 {
+            timer.list(self.route, &mut cx.loss_clock);
+        }
     }
 
     /// The channel's place on the agenda has come up.

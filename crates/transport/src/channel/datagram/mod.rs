@@ -152,7 +152,7 @@ impl<S> Channel<S> {
                 && open.loss_timer.is_recent(&cx.loss_clock)
         };
         self.route.lane == Lane::Small
-            && !cx.loss_clock.is_in_throng()
+            && !(cargo.needs_dialogue && cx.loss_clock.is_in_throng())
             && bytes <= DATAGRAM_BYTES
             && !cargo.needs_connection
             && (!cargo.needs_dialogue || cargo.bytes <= DIALOGUE_BYTES && self.is_in_dialogue(cargo.frames))
