@@ -80,6 +80,7 @@
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs two fifths less processor time when ranks wake only for work.
 - [one-sleeper](one-sleeper.md): a waiter sleeps by itself on all its sources, and a step on a crowded core costs under half as much.
+- [crowded-steps](crowded-steps.md): one node speaks for its host, and halos are not sent twice; slices, binding and the order of code gained nothing.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures

@@ -656,6 +656,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A survivor read on in its standard input](standard_input_is_not_parked_by_a_recovery.md)
 - [With libfabric, `MPI_Init` could free the environment under another thread](start-up-frees-the-environment.md)
 - [Rank 0 kept buffers from measuring the links](start-up-keeps-its-buffers.md)
+- [A step on crowded machines sent its halos twice, and ten times the packets for its allreduce](crowded-steps-sent-needless-packets.md)
 - [Start-up measured only the nodes next to rank 0](start_up_measures_only_the_nearest_nodes.md)
 - [`MPI_Init` crashed a thread that had 32 KiB of stack](start-up-overflows-a-small-stack.md)
 - [A job that shares its core with others can be starved](starved-transposes.md)
