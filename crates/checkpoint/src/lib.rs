@@ -53,7 +53,7 @@ mod saver;
 mod task;
 mod windows;
 
-use shoal_keeper::election::{Offer, elect};
+use shoal_keeper::election::{Offer, elect, maxima};
 
 pub use crate::arrays::Array;
 pub use crate::checkpoints::Checkpoints;
@@ -107,8 +107,8 @@ fn reduce_table<T: shoal::Number>(
 
 /// The lowest rank that `applies` to. All ranks call it.
 fn first_rank(comm: &shoal::Communicator, applies: bool) -> Result<Option<shoal::Rank>> {
-    let first = comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, shoal::Operation::Min)?;
-    Ok((first < comm.size()).then_some(first))
+    let offer = applies.then_some(Offer { weight: 0, bytes: Vec::new() });
+    Ok(elect(comm, offer, &mut [])?.map(|(rank, _)| rank))
 }
 
 /// Gives all ranks the `value` of the lowest that has one.

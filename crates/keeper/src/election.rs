@@ -53,6 +53,13 @@ pub fn elect(
     Ok(Some((winner, bytes)))
 }
 
+/// Replaces each of a few `facts` by the greatest that any rank has. All ranks call it.
+///
+/// An allreduce of a new size would take several times as long, since each rank must first choose a plan for it.
+pub fn maxima(comm: &Communicator, facts: &mut [u64]) -> shoal::Result<()> {
+    elect(comm, None, facts).map(drop)
+}
+
 /// Fills `words` with the offer's length, and as much of it as fits.
 fn write(offer: &Offer, rank: Rank, words: &mut [u64]) {
     let key = u64::from(offer.weight + 1) << RANK_BITS | (!rank & RANK_MASK) as u64;

@@ -20,6 +20,7 @@ pub mod long {
     mod restarts;
     mod resuming;
     mod rollback;
+    mod rounds;
     mod saving;
     mod set_aside;
     mod set_up;

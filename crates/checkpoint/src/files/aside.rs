@@ -11,9 +11,9 @@ use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use shoal::Communicator;
 use shoal::init::settings::Resume;
 use shoal::link::shelf;
-use shoal::{Communicator, InPlace, Operation};
 use shoal_program::files::deeds::{Deeds, Origin};
 use shoal_program::files::manifest::{path_from, path_of};
 use shoal_program::files::setup::{format_at, refuse};
@@ -370,9 +370,9 @@ impl Aside {
         }
         // Where ranks differ on a file, the earliest part counts. A turn that no rank needs takes no barrier.
         let turns = [Part::Made..=Part::Missed, Part::Begun..=Part::Begun, Part::Extended..=Part::Found];
-        let mut needs = vec![u8::from(!emptied.is_empty())];
-        needs.extend(turns.iter().map(|parts| u8::from(moves.iter().any(|it| parts.contains(&it.2)))));
-        comm.allreduce(InPlace, &mut needs, Operation::Max)?;
+        let mut needs = vec![u64::from(!emptied.is_empty())];
+        needs.extend(turns.iter().map(|parts| u64::from(moves.iter().any(|it| parts.contains(&it.2)))));
+        crate::maxima(comm, &mut needs)?;
         if needs[0] == 1 {
             // The set-up empties such a file again, so it stays where it is, whatever another rank has added to it.
             emptied.iter().try_for_each(|(path, root)| root.unlink(path)).map_err(of_system)?;

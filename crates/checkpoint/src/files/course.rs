@@ -6,8 +6,8 @@ use std::thread::sleep;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use shoal::Communicator;
 use shoal::init::settings::Resume;
-use shoal::{Communicator, InPlace, Operation};
 use shoal_program::files::Manifest;
 use shoal_program::files::manifest::HOME;
 use shoal_program::files::start::Start;
@@ -21,7 +21,7 @@ use crate::ledger::{Ledger, Progress, Record};
 use crate::limits::{DISK_TURN, DYING_JOB_TIME};
 use crate::memory::Memory;
 use crate::run::{Run, choose_origin};
-use crate::{first_rank, heaviest, share};
+use crate::{first_rank, heaviest, maxima, share};
 
 pub const DIRECTORY: &str = "SHOAL_CHECKPOINT_DIR";
 pub const RESUME: &str = "SHOAL_RESUME";
@@ -92,7 +92,7 @@ impl Course {
         let mut manifests = Vec::from_iter(memory.images().iter().filter_map(manifest_of));
         let flags = [has_saved, progress.has_met, manifests.len() < memory.images().len()].map(u64::from);
         let mut known = [progress.confirmed, memory.latest_below(u64::MAX), flags[0], flags[1], flags[2]];
-        comm.allreduce(InPlace, &mut known, Operation::Max)?;
+        maxima(comm, &mut known)?;
         let [confirmed, newest, has_saved, has_met, any_lacks_list] = known;
         let mut is_blind = any_lacks_list == 1;
         let mut has_checkpoint =

@@ -25,7 +25,7 @@ use self::survey::{Meter, own_node};
 use crate::checkpoints::Checkpoints;
 use crate::code::Code;
 use crate::error::Result;
-use crate::{announce, first_of, first_rank, heaviest, share};
+use crate::{announce, first_of, first_rank, heaviest, maxima, share};
 
 const NAME: &str = "checkpoint-moves";
 
@@ -63,8 +63,9 @@ impl Mover {
     pub fn meet(&mut self, comm: &Communicator) -> Result {
         if link::pass() > 0 {
             let own = self.knowledge.judge.clock.as_micros() as u64;
-            let latest = comm.allreduce_one(own, Operation::Max)?;
-            let offer = (own == latest).then_some((0, &*self.knowledge));
+            let mut latest = [own];
+            maxima(comm, &mut latest)?;
+            let offer = ([own] == latest).then_some((0, &*self.knowledge));
             let theirs = heaviest(comm, offer)?.expect("some rank has the latest");
             self.knowledge.change(|own| *own = theirs)?;
         }

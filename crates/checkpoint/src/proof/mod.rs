@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal::init::settings::{Proving, Settings};
 use shoal::link::moves::{self, Plan};
-use shoal::{Communicator, InPlace, Operation, Shipment, link};
+use shoal::{Communicator, Operation, Shipment, link};
 use shoal_os::Region;
 
 use self::budget::Budget;
@@ -160,9 +160,10 @@ impl<'job> Proof<'job> {
         let suspects = trial.map(|it| it.suspects.clone()).unwrap_or_default();
         let is_resuming = link::pass() == 0 || lessons.is_resuming && link::was_on_purpose();
         let flags = [proving == Proving::Off, proving == Proving::Rehearse, !is_resuming].map(u32::from);
-        let mut most = [flags[0], flags[1], flags[2], lessons.rehearsals, trial.map_or(0, |it| it.passes)];
-        comm.allreduce(InPlace, &mut most, Operation::Max)?;
-        let [is_off, is_asked, is_recovering, rehearsals, earlier_passes] = most;
+        let mut most = [flags[0], flags[1], flags[2], lessons.rehearsals, trial.map_or(0, |it| it.passes)]
+            .map(u64::from);
+        crate::maxima(comm, &mut most)?;
+        let [is_off, is_asked, is_recovering, rehearsals, earlier_passes] = most.map(|it| it as u32);
         let is_on = is_off == 0;
         lessons.rehearsals = rehearsals;
         lessons.is_resuming = image.is_some() && is_recovering == 0;

@@ -93,7 +93,15 @@ fn cost(Problem { layout, call, machine }: &Problem) -> Cost {
             Siblings::new(size, level, rank)
                 .is_some_and(|pair| layout.node_of(pair.source()) != layout.node_of(rank))
         };
-        let far = sample.clone().map(|node| layout.ranks_on(node).filter(is_far).count()).max().unwrap_or(0);
+        let mut far = 0;
+        for node in sample.clone() {
+            // Every rank works this out for each new size of call, so the nodes that cannot matter are passed over.
+            let ends = [node, node + 1].map(|node| layout.first_sorted_rank(node));
+            let has_whole_subtrees = layout.is_block() && ends.iter().all(|end| end % (2 << level) == 0);
+            if !has_whole_subtrees && layout.locals(node) > far {
+                far = far.max(layout.ranks_on(node).filter(is_far).count());
+            }
+        }
         let doublings = Siblings::new(size, level, size - 1).map_or(0, |pair| pair.reaches().count());
         let (hops, bytes) = (if far > 0 { 1 + doublings } else { 0 }, far * call.bytes);
         cost.time_ns += hops * machine.hop_ns + (1 + doublings) * near_ns + combine_ns;
