@@ -54,6 +54,7 @@
 - [few-connections](few-connections.md): long allgathers in chunks, a restore within its aim, and where a commit's and an agree's time goes.
 - [few-peers](few-peers.md): the count of peers in the cost, and long reductions and broadcasts in pieces.
 - [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
+- [keepers-in-few-rounds](keepers-in-few-rounds.md): a start and a restart in half as many collectives, and their times among 32,768 ranks.
 - [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.

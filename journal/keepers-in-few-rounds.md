@@ -1,0 +1,44 @@
+# A resilient job's start and restart, among 64 ranks to a core
+
+**Problem.** Among 32,768 ranks a resilient job took 50 s to its first step, where a plain one takes 4, and as long again after a frozen machine. The aims are 15 s and 25 s.
+
+**The limit.** A start is two of a plain job, for the keepers and for the models: about 6 s. A restart is 7.5 s to notice, 3.5 for the lease, and one plain start: 14 s.
+
+**Where the time went.** A traced build printed each collective of rank 0's keeper and model. No one of them was long, but there were 49 before the first step, and about 75 in a restart.
+On 16 real machines each took 0.2 to 0.8 s, where the same call in a loop takes 0.03, and the cores were 70% busy. Waiters polled, which [is mended elsewhere](one-sleeper.md). And a call of a new size first has every rank choose its plan.
+
+| Change | By itself |
+|---|---|
+| [An election](../crates/keeper/src/election.rs) gives all ranks one rank's value in one allreduce, where it took up to four collectives. Counts ride along, and barriers that guard nothing are left out | 24 collectives for 49 in a start, and 45 for about 75 in a restart (counted) |
+| One keeper of each node trades the environments for its neighbours | 5 new peers for each node, and not for each keeper. At 512x64 that is 2,560 pairs for 163,840 (calculated) |
+| All small reductions have the election's size, and so its plan | Nine choices fewer in a restart. On 16 machines a call of a new size took 0.10 to 0.17 s, and a repeated one 0.02 to 0.05 |
+| A rank's node by division, and flat doubling's cost from only the nodes that can matter | Their searches were 10% of the busy time of a start on 16 machines |
+| A rebuilt group is sorted by its runs, and not by its ranks | Lookups of that kind were 3% of the busy time on 64 machines, and the sort is the likeliest caller. Not timed alone |
+| No second vote after the loss of a keeper | That vote took 0.5 s on 16 machines |
+| A process reads its ancestors once for each question | 250 reads of `/proc` for each rank become about 70 (counted before, calculated after) |
+
+All **measured** on real machines of 8 cores with `--layout 8x64`, one run each, on different sets of machines. The later rows are draft builds.
+
+| `outlive`, in seconds | To the first step | A commit | From a freeze to a step |
+|---|--:|--:|--:|
+| 16 machines, before | 12.6 | 4.2 | 23.9 |
+| With elections alone, on a worse set | 14.9 | 3.9 | Over 32 |
+| With that, the division, and waiters that sleep | 9.1 | 2.4 | 20.5 |
+| 64 machines, [before](full-size-restart.md) | 50 | 6.3 | 49.7 |
+| With all but one size, the doubling's cost and the sort | **11.7** | 2.4 | 27.8 |
+
+## What failed, or was left
+
+- **Fewer rounds alone gained nothing that could be seen,** as the second row shows. The machines were busy with polling, whatever they waited for.
+- **Wrong guess: memory.** First touches of pages are 11% of a start's processor time on one machine, and no other item has 7%. A rank takes 77 ms in all, for its two processes (8x64, a draft under `perf`).
+- **Calibration is not repeated.** A model has always had its keeper's figures.
+- **Starting the models during the lease** would save up to 3.5 s. But a program can touch files before `MPI_Init`, so it was not built. On many machines the votes fill most of that time.
+- **The seven barriers around the run's files stay.** Each orders a change of names on one node before a look from another.
+- **A second agent for each node** costs 3.5 ms a second among 160 nodes (measured), so it stays.
+- A keeper's threads reserve a heap that only a model needs, and each wait starts a thread. Each is about 2% of a start, and was left.
+
+## Had the mends of files and inputs made recovery slower?
+
+Not that could be measured. Eight crashes in a row among 96 ranks on 8 cores took 6.9, 10.5 and 8.5 s at ddb33aa3, and 7.7, 7.1 and 9.7 s with those mends (release builds, in turn).
+Half an hour earlier, with other work on the machine, ddb33aa3 itself took 22 s. A recovery takes no longer for the 24th time than for the first.
+So a trial that needs 56 recoveries in 105 s is staged or not by the machine's load: each takes 0.2 s of waiting for other kills, and 4 to 13 core-seconds.
