@@ -59,6 +59,8 @@
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
 - [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [six-seconds](six-seconds.md): a large job outlives a stall of 6 s, since the end of a silence is pushed. [changed-tests-agent](changed-tests-agent.md) lists what that changed.
+- [routine-runs](routine-runs.md): what a healthy job's agent and heartbeats cost, and what was taken off.
 - [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code.
 
 **Cause.** The rank's last report said that it was stuck, and a stopped rank cannot take that back.
 
-**Fix.** Its node's agent does, as soon as any process there sees the link work. If the whole node pauses, the bug remains. See [the design](../stalled-machines.md).
+**Fix.** Its node's agent does, as soon as any process there sees the link work. If the whole node pauses, the far end does. See [the design](../stalled-machines.md), and [its sequel](../six-seconds.md).
 
 **Test.** `a_stall_that_has_healed_is_not_added_to_a_pause_of_a_rank` in [faults_in_a_row.rs](../../crates/sim/tests/sim/links/faults_in_a_row.rs).
 

@@ -60,8 +60,10 @@ pub struct FailureDetector {
     outage_at: Option<Duration>,
     /// For each node that has lately been unheard together with a majority, the last tick at which it was.
     lulls: BTreeMap<Node, Duration>,
-    /// The silent nodes that were stuck on this one, each with whether that link has been seen to work since.
-    stuck_here: BTreeMap<Node, bool>,
+    /// The silent nodes that were stuck on this one.
+    stuck_here: RangeSet,
+    /// When data last passed between this node and each of those, or of the nodes on which its own processes are stuck.
+    passed_at: BTreeMap<Node, Duration>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
@@ -178,7 +180,8 @@ impl FailureDetector {
             doubted_since: None,
             outage_at: None,
             lulls: BTreeMap::new(),
-            stuck_here: BTreeMap::new(),
+            stuck_here: RangeSet::EMPTY,
+            passed_at: BTreeMap::new(),
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             gateway: None,
@@ -280,12 +283,11 @@ impl FailureDetector {
         job: &JobMap,
         (now, clock): (Duration, Duration),
         vitals: &[Vitals],
-        (reports, pass_ages): (&[Report], &[Duration]),
+        reports: &[Report],
     ) {
         self.make_up_for_suspensions(job);
         self.date_partition(job, clock);
         self.note_outage(job, clock);
-        self.note_who_is_stuck_here(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         let mut stalls = Vec::new();
         for (local, process) in job.own().enumerate() {
@@ -302,7 +304,8 @@ impl FailureDetector {
                 // A stopped process no longer updates its report. The other node's silence is no news to anybody.
                 let total = time + if silence >= SHORTEST_PAUSE { silence } else { Duration::ZERO };
                 // While other data crosses the link, the process may only be short of files or of a core.
-                let [time, total] = [time, total].map(|it| it.min(pass_ages[local]));
+                let most = if is_damaged { Duration::MAX } else { self.age_of_pass(node, clock) };
+                let (time, total) = (time.min(most), total.min(most));
                 let is_news = self.status.stuck.contains(local) || time >= self.silence(node, clock) + QUIET;
                 (time >= LISTED_STALL && is_news).then_some((total, if is_damaged { job.node } else { node }))
             });
@@ -316,6 +319,10 @@ impl FailureDetector {
         }
         self.set_ring(job, self.present_nodes(job, clock));
         let is_watched = !quiet.is_empty() && quiet.iter().all(|&(local, _)| self.is_watched(local));
+        self.stuck_here = self.stuck_here(job, clock);
+        let is_freed =
+            |&node: &Node| self.age_of_pass(node, clock) <= self.silence(node, clock) - SHORTEST_PAUSE;
+        let freed = self.stuck_here.below(job.nodes()).filter(is_freed).collect();
         let own = &mut self.heard[job.node];
         // It is the age of the last heartbeat that gets a node evicted, whoever has run its agent since.
         if millis(clock) - own.at_ms + own.uncounted_ms >= millis(SUSPICION) {
@@ -337,7 +344,7 @@ impl FailureDetector {
             status.finalizing = finalizing.into_iter().collect();
         }
         status.recruits = self.failure_log.recruited.within(job.own()).len();
-        status.freed = self.stuck_here.iter().filter(|(_, is_freed)| **is_freed).map(|it| *it.0).collect();
+        status.freed = freed;
         status.gateway = self.gateway;
         status.is_watched = is_watched;
         self.status.update(status, job.own().len());
@@ -441,24 +448,30 @@ impl FailureDetector {
             && self.silent(job, clock, lull(job)).is_empty()
     }
 
-    fn note_who_is_stuck_here(&mut self, job: &JobMap, clock: Duration) {
+    /// The silent nodes that were stuck on this one.
+    fn stuck_here(&self, job: &JobMap, clock: Duration) -> RangeSet {
         let names_this =
             |node: &Node| self.heard[*node].status.as_ref().is_some_and(|it| it.stuck_on.contains(job.node));
-        let silent = self.silent_nodes(clock, lull(job));
-        let nodes = silent.below(job.nodes()).filter(names_this);
-        self.stuck_here = nodes.map(|node| (node, self.stuck_here.get(&node) == Some(&true))).collect();
+        self.silent_nodes(clock, lull(job)).below(job.nodes()).filter(names_this).collect()
     }
 
-    /// Takes how long ago data last passed on the links on which silent nodes were stuck with this one.
-    pub fn note_passes_to_the_silent(
+    /// Takes how long ago data last passed on the links on which either end is stuck. One that has stopped cannot say so itself.
+    pub fn note_passes(
         &mut self,
+        reports: &[Report],
         age_of_pass: impl Fn(Node) -> Option<Duration>,
         clock: Duration,
     ) {
-        for (&node, is_freed) in &mut self.stuck_here {
-            let silence = Duration::from_millis(self.heard[node].silence_ms(clock));
-            *is_freed |= age_of_pass(node).is_some_and(|age| age + SHORTEST_PAUSE <= silence);
+        let own = reports.iter().filter_map(|report| Some(report.stall?.node));
+        let earlier = std::mem::take(&mut self.passed_at);
+        for node in own.chain(self.stuck_here.below(self.heard.len())) {
+            let latest = age_of_pass(node).and_then(|age| clock.checked_sub(age));
+            self.passed_at.extend(latest.max(earlier.get(&node).copied()).map(|at| (node, at)));
         }
+    }
+
+    fn age_of_pass(&self, node: Node, clock: Duration) -> Duration {
+        self.passed_at.get(&node).map_or(Duration::MAX, |&at| clock - at)
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {

@@ -139,8 +139,6 @@ pub struct Agent {
     job: JobMap,
     state: State,
     reports: Vec<Report>,
-    /// For each process, how long ago any data passed on the link on which it is stuck.
-    pass_ages: Vec<Duration>,
     attendance: Attendance,
     applications: Applications,
     /// Whether any report is new since the last run.
@@ -230,7 +228,6 @@ impl Agent {
         Self {
             job,
             state,
-            pass_ages: vec![Duration::MAX; reports.len()],
             reports,
             attendance: Attendance::default(),
             applications: Applications::default(),
@@ -289,11 +286,7 @@ impl Agent {
 
     /// Takes how long ago data last passed between this node and each other, where that is known. The reports must have been read.
     pub fn note_passes(&mut self, age_of_pass: impl Fn(Node) -> Option<Duration>) {
-        for (age, report) in self.pass_ages.iter_mut().zip(&self.reports) {
-            let stall = report.stall.filter(|it| !it.is_damaged);
-            *age = stall.and_then(|it| age_of_pass(it.node)).unwrap_or(Duration::MAX);
-        }
-        self.state.detector.note_passes_to_the_silent(age_of_pass, self.state.clock);
+        self.state.detector.note_passes(&self.reports, age_of_pass, self.state.clock);
     }
 
     /// For each node, its silence if that explains why data for it is stuck. A node that is cut off takes no heartbeats, so it cannot tell.
@@ -424,7 +417,7 @@ impl Agent {
             stall_queries.note_new_reports();
         }
         if is_tick {
-            context.detector.beat(job, (now, *clock), vitals, (reports, &self.pass_ages));
+            context.detector.beat(job, (now, *clock), vitals, reports);
         }
         let (mut pings, is_cut_off) = (Vec::new(), context.detector.isolation.is_cut_off);
         // The agent's own votes reach it like any others, so a run lasts until the agent has nothing more to
