@@ -117,6 +117,11 @@ impl Datagrams {
         }
     }
 
+    /// Whether ticks have nothing left to find out.
+    pub fn are_settled(&self) -> bool {
+        !self.has_sent && self.awaited_bytes.is_none() && self.losses.is_settled(self.absent.into())
+    }
+
     pub fn has_missed_lately(&self, running: Duration) -> bool {
         running < self.jumbos_paused_until
     }
@@ -147,6 +152,7 @@ impl<S> Channel<S> {
                 && open.loss_timer.is_recent(&cx.loss_clock)
         };
         self.route.lane == Lane::Small
+            && !cx.loss_clock.is_in_throng()
             && bytes <= DATAGRAM_BYTES
             && !cargo.needs_connection
             && (!cargo.needs_dialogue || cargo.bytes <= DIALOGUE_BYTES && self.is_in_dialogue(cargo.frames))
