@@ -166,10 +166,8 @@ fn so_do_jobs_of_other_shapes_whatever_the_length() {
     }
 }
 
-/// A known issue: see journal/stalled-machines.md. Once it is mended, expect no panic.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "did not answer")]
 fn a_rack_of_a_busy_job_outlives_a_cut_of_six_seconds() {
     let job = all_pairs(128);
     job.outlives(&[Stall { nodes: job.rack(), length_ms: 6000, is_paused: false }]);
