@@ -17,3 +17,13 @@
 `a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none` names the harness's `LAUNCHED_S` in `SHOAL_HOST_VARIABLES`, as the changelog tells users to. It differs between launchers, so the spare was refused.
 
 These last three changes came after [the independent check](check-of-changed-tests.md).
+
+## A check of those three
+
+By a model that wrote none of them, from the tests of ddb33aa3 and today's side by side.
+
+| Test | As strict? |
+|---|---|
+| `a_failed_write_to_disk_raises_nothing_in_python` | Yes. The old status 0 showed that the script had come to its end. The new one demands "so the job has failed", which the keeper prints only after rank 0's model has finalized and exited with 0, and the job has one rank. It also forbids a traceback |
+| `a_respawned_process_waits_for_a_job_that_is_silent` | Yes. The same groups are stopped, for the same 13 s from just before the kill, and the assertion is the same. If the pause were never staged, the old test would pass too |
+| `a_spare_on_another_machine_may_read_its_empty_input_if_rank_0_had_none` | On its subject, standard input, yes: the assertion is the same. But the old one also showed by the way that a spare by hand may differ in an unlisted variable. That is now refused on purpose, and the changelog has the step. So this change records a real break, and not a fault of the test |

@@ -20,7 +20,7 @@ Files that the job has written are left out, and so are those of the system and 
 | Refuse any read by a resumed job's steps | It refuses that model too, and a job that is given only the rest |
 | Refuse if the input begins as before, and the steps have read but have not passed the saved place by a commit | Chosen |
 
-It misses a resumed job that reads more in its first interval than all earlier ones had, and [a short file that Python has buffered whole](../tests/known/resumed_script_reads_its_input_again). Those break the rule to set each file's position, and a record of steps would show them.
+It misses a resumed job that reads more in its first interval than all earlier ones had, and [a short file that a Python script iterates over](../tests/known/resumed_script_iterates_over_its_input_again). Those break the rule to set each file's position, and a record of steps would show them.
 
 ## A set-up's own truncation passed for an input
 

@@ -52,7 +52,7 @@ The code did not shrink, as had been hoped. The drafts, the commands' guard and 
 
 - What only commands write is unguarded outside the starting folder and rank 0's output folders, and in a job that resumes.
 - A resumed set-up cannot write its output in place.
-- A checked `mkdir` fails in a repeated set-up. Only feigning would mend that.
+- A command's checked `mkdir` fails in a repeated set-up. [The model's own](bugs/repeated-mkdir-fails.md) is feigned.
 - A job's script runs before any keeper. Only a series that it shortens, or a hole, is noticed.
 - Locks that are local to a machine make a living job's store look dead to a job that starts in the same folder on another machine, during the first one's set-up.
 - A launcher that kills its keepers, as at a time limit, leaves the files for the next job, since nothing then shows that the other nodes' set-ups have ended.

@@ -273,7 +273,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job failed after it had removed its checkpoint](job-fails-after-removing-its-checkpoint.md)
 - [A job went on from another user's checkpoint](job-resumes-another-users-checkpoint.md)
 - [A job that changes a file which its set-up has read cannot recover](job-rewrites-what-it-has-read.md)
-- [A job that stops at a signal to its models counts as finished (open)](job-whose-models-were-signalled-counts-as-finished.md)
+- [A job that stops at a signal to its models counted as finished](job-whose-models-were-signalled-counts-as-finished.md)
 - [Other users could write in a join directory](join-directory-was-shared.md)
 - [`--join` refused `--ports` and `--address`](join_refuses_ports_and_address.md)
 - [The launcher of a node that has joined outlasts its job](joined-launcher-outlasts-its-job.md)
@@ -360,6 +360,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [MINLOC and MAXLOC wrote beyond their pairs](minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](minloc-zeroes.md)
 - [Records that another program had taken were not missed](missing-records-went-unnoticed.md)
+- [A resume with a mistyped directory emptied the earlier job's output](mistyped-directory-starts-afresh.md)
 - [The hook for MITgcm took a comment for a setting](mitgcm-hook-reads-comments-as-settings.md)
 - [The hook for MITgcm started again from a pickup that the run had overwritten](mitgcm-hook-starts-from-an-overwritten-pickup.md)
 - [The hook for MITgcm restarted from a torn global pickup](mitgcm-hook-takes-a-torn-global-pickup.md)
@@ -494,6 +495,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Three ordinary habits met the store badly](renamed-series-is-published-with-a-hole.md)
 - [Notices that pushed each other out of a full view were announced again and again](renewed-notices.md)
 - [With few files, a shrink kept a node that was cut off](repairs-take-the-checks-file.md)
+- [A set-up that insisted on its `mkdir` could not recover](repeated-mkdir-fails.md)
 - [Ranks that went back from a shrink to an agree cleared one that had missed it](repeated_agree_leaves_its_share_in_the_witness.md)
 - [After an outage, a vote got another's result or put healthy ranks out](repeats-after-an-outage.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](replaced-descriptors.md)
@@ -542,6 +544,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A backup that was put beside a later run was deleted](resume_deletes_a_restored_backup.md)
 - [A resumed job deleted the operator's copy of its checkpoint](resume_deletes_the_operators_copy.md)
 - [A job that was asked to resume started afresh over an earlier one's work](resumed-job-starts-afresh-over-earlier-work.md)
+- [A resumed Python script took old lines of standard input for new ones](resumed-script-reads-its-input-again.md)
 - [A job that resumed could not open or change its history](resumed-set-up-cannot-use-its-history.md)
 - [After a recovery, a `_from_group` call matched one that had failed](retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](retry-matched-the-rejected-call.md)
@@ -686,6 +689,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A strided get over two attachments swelled its target](strided_get_over_two_attachments_swells_the_target.md)
 - [A stripped library's array ended the job when it started with 1.0](stripped-librarys-zeroes-end-the-job.md)
 - [gfortran's `a(::10)` was sent as if it were contiguous](stub-overwrites-real-strides.md)
+- [The mend of `a(::10)` refused an array that `pack` had allocated](stub-refuses-a-packed-array.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](successive-jobs-were-mixed.md)
 - [A large job that was suspended for a few seconds blamed the nodes that resumed last](suspended-job-resumed-unevenly.md)
@@ -740,6 +744,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A `--report` that could not be written was found only at the end](unwritable-report-was-found-last.md)
 - [A job whose spares could replace nobody started without a word](useless_spares_are_found_at_the_first_crash.md)
 - [A program that used only a library's module did not link](user_of_a_fortran_library_does_not_link.md)
+- [A user's copy that was named for a date was removed with its run](users-copy-is-taken-for-a-checkpoint.md)
 - [Vacancies took most of the trace](vacancies_take_most_of_the_trace.md)
 - [Valid programs with `associate` did not compile](valid-associate-does-not-compile.md)
 - [Three valid buffers ended the job](valid-fortran-buffers-end-the-job.md)

@@ -10,6 +10,6 @@ Cases: `renamed_series_is_published_with_a_hole`, `recovery_refuses_a_file_that_
 
 **Fix.** See the table in [the design's page](../set-ups-and-their-files.md). The renamed series is refused, with its records intact, as in ddb33aa3.
 
-**Test.** Each case held once after its mend. **The suite has no test of them yet.**
+**Test.** `a_series_that_was_renamed_since_the_commit_is_not_replaced_by_one_with_a_hole` in [set_aside.rs](../../tests/suite/recovery/set_aside.rs), and the two after it.
 
 **Cost.** Not measured.

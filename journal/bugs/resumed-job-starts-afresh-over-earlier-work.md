@@ -12,4 +12,4 @@ Cases: `warned_job_counts_as_finished`, `failed_job_counts_as_finished`, `resume
 
 **Test.** `a_finished_job_is_resumed_only_by_name` in [resuming.rs](../../tests/suite/recovery/resuming.rs), and the three after it.
 
-**Cost.** A script that always sets `on` needs a new directory for each run. A mistyped directory is [still open](../../tests/known/mistyped_directory_starts_afresh/README.md).
+**Cost.** A script that always sets `on` needs a new directory for each run. A mistyped directory has [a page of its own](mistyped-directory-starts-afresh.md).

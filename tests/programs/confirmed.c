@@ -3,7 +3,8 @@
  *           gives its own and its keeper's process id; "return" ends the loop;
  *           "sync" has the last commit written, and then idles; "abort" aborts;
  *           "wait" says "ready", goes on once there is a file `onward`, and idles at step 40;
- *           "signal" has its keeper asked to end, syncs with no look at the result, and ends the loop
+ *           "signal" has its keeper asked to end, syncs with no look at the result, and ends the loop;
+ *           "killall" has a command send the model SIGUSR1, and ends the loop at that; with "raise" it sends that itself
  */
 #include "check.h"
 
@@ -13,10 +14,16 @@ static bool ends_by(const char *way) {
     return getenv("ENDING") && strcmp(getenv("ENDING"), way) == 0;
 }
 
+static volatile sig_atomic_t is_warned;
+
+static void note_warning(int number) { is_warned = number; }
+
 static int model(void *unused) {
     static char field[100000];
     int step = 0;
     (void)unused;
+    if (ends_by("killall") || ends_by("raise"))
+        signal(SIGUSR1, note_warning);
     fill(field, sizeof field, mix(rank, step));
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("field", field, sizeof field, MPI_BYTE);
@@ -35,6 +42,12 @@ static int model(void *unused) {
             continue;
         if (ends_by("signal"))
             kill(getppid(), SIGTERM), MPIX_Checkpoint_sync();
+        if (ends_by("killall") || ends_by("raise")) {
+            CHECK(ends_by("raise") ? !raise(SIGUSR1) : !system("kill -USR1 $PPID"), "no signal was sent");
+            while (!is_warned)
+                usleep(1000);
+            break;
+        }
         if (ends_by("return") || ends_by("signal"))
             break;
         if (ends_by("abort") && rank == 1)

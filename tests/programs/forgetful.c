@@ -88,9 +88,9 @@ static void protect(void) {
         MPIX_Checkpoint_protect("many_timers", many_timers, 1024, MPI_DOUBLE);
     if (has("halves_once"))
         MPIX_Checkpoint_protect("share", &share, 1, MPI_DOUBLE);
-    if (has("fills_edge") || has("clears"))
+    if (has("fills_edge") || has("fetches_edge") || has("clears"))
         MPIX_Checkpoint_protect("edged", edged, CELLS + 1, MPI_DOUBLE);
-    if (has("wipes_series") || has("wipes_count")) {
+    if (has("wipes_series") || has("wipes_count") || has("overwrites_series")) {
         MPIX_Checkpoint_protect("series", series, 1024, MPI_DOUBLE);
         MPIX_Checkpoint_protect("floods", &floods, 1, MPI_INT);
     }
@@ -172,7 +172,7 @@ static void advance(FILE *forcing) {
     if (has("halves_once") && !has_halved)
         share /= 2, has_halved = true;
     for (int i = 0; has("fills_edge") && i < CELLS; i++)
-        edged[i] += 1 + i;
+        edged[i] += 1 + i + (has("fetches_edge") ? rank / 8.0 : 0);
     edged[0] += has("clears") && step == 2;
     series[step] = 1, floods += step == 2;
     fill_halo();
@@ -236,10 +236,15 @@ static int model(void *context) {
     /* No step reads or writes this cell. */
     if (has("fills_edge"))
         edged[CELLS] = edged[0];
+    if (has("fetches_edge"))
+        MPI_Sendrecv(edged, 1, MPI_DOUBLE, (rank + size - 1) % size, 0, edged + CELLS, 1, MPI_DOUBLE, (rank + 1) % size, 0,
+                     WORLD, MPI_STATUS_IGNORE);
     if (has("clears"))
         memset(edged, 0, sizeof edged);
     if (has("wipes_series"))
         memset(series, 0, sizeof series);
+    for (int i = 1; has("overwrites_series") && i <= STEPS; i++)
+        series[i] = -i;
     if (has("wipes_count"))
         floods = 0;
     if (has("counts_first"))

@@ -35,6 +35,20 @@ def set_up() -> State:
     return State(step, heat)
 
 
+def add_up_input() -> None:
+    """Each step reads a line. With `skips`, the set-up first skips those that are done."""
+    step, level, is_reader = np.array(0), np.array(0), MPI.COMM_WORLD.rank == 0
+    shoal_checkpoint.protect(step=step, level=level)
+    for _ in range(step if is_reader and HABIT == "skips" else 0):
+        input()
+    while step < int(os.environ.get("STOP", 40)):
+        level += int(input()) if is_reader else 0
+        step += 1
+        if step % 10 == 0:
+            shoal_checkpoint.commit()
+    print("level", level)
+
+
 def model() -> None:
     state = set_up()
     while state.step < 40:
@@ -57,4 +71,4 @@ if __name__ == "__main__":
     if HABIT == "pools":
         with multiprocessing.get_context("spawn").Pool(1) as pool:
             assert pool.map_async(abs, [-1]).get(60) == [1]
-    shoal_checkpoint.run_resilient(model)
+    shoal_checkpoint.run_resilient(add_up_input if HABIT in ("reads", "skips") else model)

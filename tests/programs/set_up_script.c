@@ -6,10 +6,11 @@
  *   open=MODE  opens the series as a stream       head    writes the header to that       close   closes it
  *   probe      opens it with r+, or else begins it          map     maps it for writing       count   adds one to the file `count`
  *   mpi        makes it by MPI, exclusively, and keeps that open          move=FROM,TO, remove=NAME, sh=SCRIPT, cd=FOLDER
+ *   unlink=NAME, mkdir=NAME   insist on that call
  *   directory=PATH   every rank sets SHOAL_CHECKPOINT_DIR          meet (all ranks, in a barrier), crash, lose (its keeper), stop (the job), quit (by finalizing), hang
  *
  * After step AT (17), the rank VICTIM (1) does the word FATE (crash), once. Each step also writes PLOTS (0) files to the folder `plots`.
- * Without SEEKS=0, the stream seeks to each line.
+ * Rank 0 does the words of IN_N in step N, behind its line. Without SEEKS=0, the stream seeks to each line.
  */
 #include "check.h"
 #include <fcntl.h>
@@ -55,6 +56,8 @@ static void act(char *word) {
     }
     if (IS("move")) rename(strndup(value, strcspn(value, ",")), strchr(value, ',') + 1);
     if (IS("remove")) remove(value);
+    if (IS("unlink")) CHECK(!unlink(value), "%m");
+    if (IS("mkdir")) CHECK(!mkdir(value, 0777), "%m");
     if (IS("cd")) CHECK(!chdir(value), "%m");
     if (IS("directory")) setenv("SHOAL_CHECKPOINT_DIR", value, true);
     if (IS("sh")) CHECK(!setenv("SCRIPT", value, true) && !system("sh $SCRIPT"), "%s has failed", value);
@@ -104,6 +107,9 @@ static int model(void *context) {
         MPI_Barrier(WORLD);
         step++;
         if (rank == 0) write_step(step);
+        char words[16];
+        sprintf(words, "IN_%d", step);
+        play(words);
         if (step % 5 == 0) MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (step == atoi(setting("AT", "17")) && rank == atoi(setting("VICTIM", "1")) && is_first("fault", 0)) act(strdup(setting("FATE", "crash")));
     }

@@ -79,8 +79,8 @@ impl Disk {
         !self.0.join(run_name(run)).exists() && self.finished_folder(run).exists()
     }
 
-    pub fn folder(&self, Label { run, number, ranks, pass }: Label) -> PathBuf {
-        self.run_folder(run).join(format!("{number}-{ranks}-{pass:016x}"))
+    pub fn folder(&self, label: Label) -> PathBuf {
+        self.run_folder(label.run).join(label_name(label))
     }
 
     fn file(&self, label: Label, rank: Rank) -> PathBuf {
@@ -496,10 +496,16 @@ fn unsealed(bytes: &[u8]) -> Option<&[u8]> {
     (checksum(body).to_le_bytes() == *sum).then_some(body)
 }
 
+fn label_name(Label { number, ranks, pass, .. }: Label) -> String {
+    format!("{number}-{ranks}-{pass:016x}")
+}
+
+/// A user's `2027-01-10` is none.
 fn parse_label(run: u64, name: &str) -> Option<Label> {
     let [number, ranks, pass] = *name.split('-').collect::<Vec<_>>() else { return None };
     let pass = u64::from_str_radix(pass, 16).ok()?;
     Some(Label { run, number: number.parse().ok()?, ranks: ranks.parse().ok()?, pass })
+        .filter(|&it| label_name(it) == name)
 }
 
 pub fn run_name(run: u64) -> OsString {

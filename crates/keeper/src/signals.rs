@@ -66,6 +66,13 @@ impl Signals {
         Ok(Self { relay, owed: Vec::new(), sentinel, has_had_warning: false, has_had_last_call: false })
     }
 
+    /// For when the model has ended. A signal may have gone to it alone, as by `killall`.
+    pub fn has_model_had_warning(&self) -> bool {
+        let sender = word(Word::Signaller).load(Relaxed);
+        // What a launcher sends has reached the keeper too.
+        self.has_had_warning || sender != 0 && !LAUNCHERS.contains(&&*name(&sender.to_string()))
+    }
+
     /// Takes the signals that have come. Returns whether one is a request to end.
     pub fn pass_on(&mut self, model: Option<Pid>) -> bool {
         let mut is_asked = false;

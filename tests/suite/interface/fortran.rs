@@ -637,6 +637,12 @@ fn so_it_is_if_a_real_or_an_address_lay_where_its_descriptor_is() {
 }
 
 #[test]
+fn with_c_descriptors_so_it_is_whatever_lay_there() {
+    let flags = "-DLITTER=16_8 -DBESIDE_A_POINTER -g -fcheck=all";
+    built_by_shell("check.f90 littered.F90", MPIFORT, flags)("").assert_passed();
+}
+
+#[test]
 fn a_pointer_to_such_an_array_is_right_or_refused() {
     let run = built_by_shell("check.f90 aliased.f90", MPIFORT, "-O0")("");
     if !run.status.success() {
@@ -904,7 +910,7 @@ fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guesse
     for uses in ["nwn", "nc4n", "w8w", "ins", "wsi"] {
         run(uses).assert_passed();
     }
-    for uses in ["8", "si", "sn", "w8n", "wnc", "n4w"] {
+    for uses in ["8", "s", "si", "sn", "w8n", "wnc", "n4w"] {
         assert_refused(&run(uses), UNKNOWN_SIZE);
     }
     built_by_shell("check.f90 only_wide.f90 size_in_c.c", compile, "-")("").assert_passed();

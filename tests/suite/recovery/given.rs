@@ -140,6 +140,18 @@ fn a_job_that_resumes_does_not_take_old_records_of_standard_input_for_new_ones()
 }
 
 #[test]
+fn nor_does_a_script_that_has_buffered_all_of_its_input() {
+    let twice = |habit| {
+        let job =
+            format!("SHOAL_CHECKPOINT_DIR=saved SHOAL_RESUME=finished {RUN} -- {} {habit} < input", python());
+        format!("seq 40 > input; STOP=20 {job} && {job}")
+    };
+    let refused = format!("{}; [ $? != 0 ]", twice("reads"));
+    assert_prints(&refused, &["have read standard input from its beginning again"]);
+    assert_prints(&twice("skips"), &["level 820"]);
+}
+
+#[test]
 fn an_array_is_not_restored_as_another_type_or_in_another_order() {
     let job = format!("MIDWAY='kill -9 $model' {RUN} -- {} retypes", model());
     assert_prints(&format!("! {job}"), &["the array `level` has the type"]);

@@ -250,6 +250,18 @@ fn results_that_the_set_up_has_wiped_are_not_excused() {
 }
 
 #[test]
+fn nor_are_those_that_it_has_overwritten_with_first_values() {
+    for habits in ["overwrites_series counts_first", "overwrites_series counts_first commits_first"] {
+        c().assert_refused("CRASHES=19", habits, "series");
+    }
+}
+
+#[test]
+fn an_unused_halo_that_the_set_up_fills_from_a_neighbour_is_no_forgotten_state() {
+    c().assert_right("CRASHES=19", "fetches_edge counts_first");
+}
+
+#[test]
 fn commits_at_different_steps_are_not_compared_though_their_count_is_the_same() {
     let run = c().run("", "commits_when_fresh counts_commits crashes_late");
     assert!(run.status.success() && run.stderr.contains("going on from checkpoint 3"), "{run}");

@@ -45,6 +45,26 @@ fn a_job_that_was_warned_by_a_signal_does_not_count_as_finished() {
 }
 
 #[test]
+fn nor_does_one_whose_models_alone_were_signalled() {
+    let site = Site::new();
+    let run = model(&site, "ENDING=killall").run();
+    assert!(run.status.success(), "{run}");
+    site.shell("ls saved/run-*/*/confirmed");
+
+    let site = Site::new();
+    assert_finished(&model(&site, "ENDING=raise").run());
+    site.assert_has_only_a_finished_checkpoint();
+}
+
+#[test]
+fn a_users_copy_in_a_runs_folder_stays_though_its_name_is_a_date() {
+    let site = aborted();
+    site.shell("cd saved/run-*; cp -r 3-* 2027-01-10");
+    assert_finished(&model(&site, "SHOAL_RESUME=on").run());
+    site.shell("ls saved/run-*/2027-01-10/rank-0");
+}
+
+#[test]
 fn a_resume_needs_a_directory() {
     let run = model(&Site::new(), "SHOAL_RESUME=on").env("SHOAL_CHECKPOINT_DIR", "").run();
     assert_refused(&run, "SHOAL_CHECKPOINT_DIR is not");

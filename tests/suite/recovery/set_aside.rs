@@ -298,6 +298,60 @@ fn records_that_another_program_has_taken_are_missed() {
 }
 
 #[test]
+fn a_resume_with_a_mistyped_directory_leaves_the_series_alone() {
+    let site = stopped(BEGINS);
+    if rustix::fs::setxattr(site.path(""), "user.test", b"", rustix::fs::XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: the file system has no extended attributes");
+    }
+    let resumed = |site, words, directory| {
+        job(site, &format!("BEFORE={words} SHOAL_RESUME=on SHOAL_CHECKPOINT_DIR={directory}")).run()
+    };
+    for words in ["open=w;head", "remove=series;open=a;head"] {
+        assert_failed(&resumed(&site, words, "saevd"), "series, whose checkpoints are in");
+        assert_eq!(read(&site, "series"), series(17));
+    }
+    // A chain may begin in a copy of the folder, or once the old checkpoints are gone.
+    let copy = Site::new();
+    copy.shell(&format!("cp -a {} .", site.path("series").display()));
+    assert_whole(&copy, &resumed(&copy, "open=w;head", "saved"));
+    site.shell("rm -r saved");
+    assert_whole(&site, &resumed(&site, "open=w;head", "next"));
+}
+
+#[test]
+fn a_repeated_set_up_may_insist_on_making_the_folder_of_its_output() {
+    for fate in ["crash", "lose"] {
+        let site = Site::new();
+        let run = job(&site, &format!("BEFORE=mkdir=plots;open=w;head PLOTS=1 VICTIM=0 FATE={fate}")).run();
+        assert_whole(&site, &run);
+        assert_eq!(fs::read_dir(site.path("plots")).unwrap().count(), 30);
+    }
+}
+
+#[test]
+fn a_series_that_was_renamed_since_the_commit_is_not_replaced_by_one_with_a_hole() {
+    let site = Site::new();
+    site.shell("echo 'mv series whole; kill -9 $PPID' > publish");
+    let run = job(&site, &format!("{BEGINS} AT=22 VICTIM=0 FATE=sh=publish IN_22=move=series,whole@2")).run();
+    assert_failed(&run, "series has lost its bytes");
+    assert_eq!(read(&site, "whole"), series(22));
+}
+
+#[test]
+fn the_steps_may_begin_their_series_anew_after_a_recovery_once_they_have_written_it() {
+    let site = Site::new();
+    let run = job(&site, &format!("{BEGINS} IN_18=close;open=w;head")).run();
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    assert_eq!(read(&site, "series").replace('\0', ""), series(30).replace(&series(18), "head\n"));
+}
+
+#[test]
+fn a_resumed_set_up_may_delete_the_output_that_it_has_opened() {
+    let site = stopped(BEGINS);
+    assert_whole(&site, &job(&site, "BEFORE=open=r+;unlink=series;close;open=w;head SHOAL_RESUME=on").run());
+}
+
+#[test]
 fn a_log_that_was_archived_begins_again() {
     let site = stopped(&format!("{BEGINS} SEEKS=0"));
     site.shell("mv series archive");

@@ -84,6 +84,8 @@ pub fn set_aside(comm: &Communicator, start: &mut Start, resume: Resume) -> Resu
     (start.job_began_ns, start.has_stepped, start.may_resume) =
         (own.began_ns, own.has_stepped, resume != Resume::Off);
     (start.has_checkpoint, start.is_blind) = (lists.has_checkpoint, lists.is_blind && !own.has_stepped);
+    start.has_found_nothing =
+        matches!(resume, Resume::On | Resume::Finished) && !lists.has_checkpoint && !own.has_stepped;
     let mut aside = Aside {
         store: Some(start.store.clone()),
         is_guarded: start.is_guarded(),

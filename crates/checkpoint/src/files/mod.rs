@@ -145,6 +145,7 @@ impl Checkpoints<'_> {
     /// Ends the set-up, unless that has ended. All ranks call it, and so does a pass's first protect, commit or wait.
     pub fn end_setup(&mut self) -> Result {
         if !std::mem::replace(&mut self.is_set_up, true) {
+            self.heed_warnings();
             let sent = self.comm.backlog().sent;
             self.bring_files_back().inspect_err(|error| self.lost_output = Some(error.to_string()))?;
             self.own_messages += self.comm.backlog().sent - sent;

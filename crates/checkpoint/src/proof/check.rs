@@ -8,7 +8,7 @@ use super::counters::{Counter, Find};
 use super::digest::Digest;
 use super::limits::SMALL_BYTES;
 use super::record::{Lessons, Look, Moment, Record, Trial};
-use super::set_up::SetUp;
+use super::set_up::{SetUp, Undone};
 
 #[derive(Default)]
 pub struct Check {
@@ -22,7 +22,7 @@ pub struct Check {
     /// Earlier ones do not count, since a model may fill its halos after a restore, and otherwise later in a step.
     deepest: Option<(usize, Look)>,
     /// What those would have been without the set-up's writes.
-    undone: BTreeMap<String, Digest>,
+    pub undone: BTreeMap<String, Undone>,
     /// Whether that has shown a lag, which later looks may hide again.
     has_lagged: bool,
     /// Whether that has only the counters, since their values do not show that the moments are the same.
@@ -253,7 +253,7 @@ impl Check {
             if self.may_be_elsewhere(name, look) {
                 // It may be memory that the model has left for good.
                 finding.is_doubtful |= was_idle && then.bytes > 0 && finding.is_enough || then != now;
-            } else if then == now || self.undone.get(name) == Some(then) {
+            } else if then == now || self.undone.get(name).is_some_and(|it| it.digest == *then) {
                 continue;
             } else if was_idle && !finding.is_enough {
                 // The counter may be counted up before the step's work, so that no step has been compared.

@@ -8,6 +8,9 @@ pub const SMALL_BYTES: usize = 128;
 /// A record holds the old values of so many cells of an array that its set-up changes, which is enough for a field's halos.
 pub const ORIGINAL_CELLS: usize = 1 << 18;
 
+/// So many of the values that a set-up has left in a field are looked for in the checkpoint.
+pub const SAMPLED_CELLS: usize = 8;
+
 /// A rank watches so many counters at most.
 pub const COUNTERS: usize = 3;
 

@@ -21,7 +21,7 @@ mod shake;
 mod verdict;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shoal::init::settings::{Proving, Settings};
 use shoal::link::moves::{self, Plan};
@@ -195,7 +195,8 @@ impl<'job> Proof<'job> {
         }
         let Some(image) = image.filter(|_| is_on) else { return Ok(proof) };
         if link::pass() > 0 {
-            proof.begin_check(record.unwrap_or_default(), image, suspects)?;
+            let set_up = (earlier_passes > 0).then(|| SetUp::new(image, suspects));
+            proof.begin_check(record.unwrap_or_default(), image, set_up)?;
             return Ok(proof);
         }
         // Without a record the earlier job may have ended at its commit, and then its user expects no step to be repeated.
@@ -207,17 +208,17 @@ impl<'job> Proof<'job> {
         }
         proof.lessons.is_resuming = first_rank(comm, record.is_some())?.is_some();
         if proof.lessons.is_resuming {
-            proof.begin_check(record.unwrap_or_default(), image, suspects)?;
+            proof.begin_check(record.unwrap_or_default(), image, None)?;
         }
         Ok(proof)
     }
 
-    /// An earlier fresh pass has differed from the `record` in the `suspects`.
-    fn begin_check(&mut self, record: Record, image: &Image, suspects: BTreeSet<String>) -> Result {
+    /// There is a `set_up` on all ranks if an earlier fresh pass has been held to the `record`.
+    fn begin_check(&mut self, record: Record, image: &Image, set_up: Option<SetUp>) -> Result {
         self.lessons.store().map_err(shelf_error)?;
         self.rehearsal = first_of(&self.comm, record.preface.rehearsal)?;
         (self.counters, self.restored) = (record.preface.counters.clone(), Some(image.clone()));
-        let check = Check::new(record, known::digests_of(image), SetUp::new(image, suspects));
+        let check = Check::new(record, known::digests_of(image), set_up);
         self.stage = Stage::Checking(Box::new(check));
         watch::set(true);
         self.get_ready_if_done()
@@ -455,6 +456,7 @@ impl<'job> Proof<'job> {
             check.teach_at_commit(&mut self.lessons, &self.counters, arrays.clone());
             verdict::refuse_abandoned(&self.comm, freed, &check, arrays, &self.lessons)?;
         }
+        verdict::excuse_only_copies(&self.comm, &mut check)?;
         let (names, is_race) = (self.arrays.names(), watch::is_race(&self.lessons));
         let (mut verdict, warning) = verdict::reach(&self.comm, &check, &mut self.lessons, &names, is_race)?;
         let is_cleared = matches!(verdict, Verdict::Proved | Verdict::Open { .. });

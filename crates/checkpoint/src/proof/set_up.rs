@@ -11,7 +11,8 @@
 //! | A single integer, such as a count of restarts | The first call that communicates |
 //! | A field of reals, whose other cells the steps change | The first call that finds a counter changed |
 //!
-//! Nor do they count if the set-up has wiped them, since they may have held the results of earlier steps.
+//! Nor do they count if the set-up has wiped them, since they may have held the results of earlier steps. For the same reason a
+//! field's cells must have got *copies*: values that the checkpoint has elsewhere in that array, on any rank.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,11 +21,21 @@ use shoal_os::Region;
 use super::counters::Find;
 use super::digest::{Contents, Digest};
 use super::known::Known;
-use super::limits::{ORIGINAL_CELLS, SMALL_BYTES};
+use super::limits::{ORIGINAL_CELLS, SAMPLED_CELLS, SMALL_BYTES};
 use crate::image::Image;
 
 /// For each array, the offsets and the old values of the cells that a set-up has changed and then committed again.
 pub type Originals = BTreeMap<String, BTreeMap<usize, Vec<u8>>>;
+
+/// A few of the values that a set-up has left in a field, each with its cell's offset.
+pub type Sample = BTreeMap<Vec<u8>, usize>;
+
+/// An array as it would be if no set-up had written to it.
+pub struct Undone {
+    pub digest: Digest,
+    /// Empty for an integer.
+    pub sample: Sample,
+}
 
 /// How far a pass has got.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,26 +73,20 @@ impl Kind {
 #[derive(Default)]
 struct Written {
     cells: usize,
-    first: Vec<u8>,
-    is_varied: bool,
+    sample: Sample,
 }
 
 impl Written {
-    fn add(&mut self, cell: &[u8]) {
-        if self.cells == 0 {
-            self.first = cell.into();
-        }
+    fn add(&mut self, cell: &[u8], offset: usize) {
         self.cells += 1;
-        self.is_varied |= self.first != cell;
+        if self.sample.len() < SAMPLED_CELLS {
+            self.sample.insert(cell.into(), offset);
+        }
     }
 
     /// Whether it has set one cell to zero, or several to one value.
     fn is_wipe(&self) -> bool {
-        match self.cells {
-            0 => false,
-            1 => self.first.iter().all(|&byte| byte == 0),
-            _ => !self.is_varied,
-        }
+        self.sample.len() == 1 && (self.cells > 1 || self.sample.keys().flatten().all(|&byte| byte == 0))
     }
 }
 
@@ -95,12 +100,8 @@ pub struct SetUp {
 
 impl SetUp {
     /// For a pass that starts from `image`.
-    pub fn new(image: &Image, suspects: BTreeSet<String>) -> Option<Self> {
-        (!suspects.is_empty()).then(|| Self {
-            image: image.clone(),
-            awaited: suspects,
-            left: BTreeMap::new(),
-        })
+    pub fn new(image: &Image, suspects: BTreeSet<String>) -> Self {
+        Self { image: image.clone(), awaited: suspects, left: BTreeMap::new() }
     }
 
     pub fn note(&mut self, sign: Sign, arrays: &Known, find: Find) {
@@ -115,8 +116,7 @@ impl SetUp {
         });
     }
 
-    /// The digests that the arrays would have now, if no set-up had written to them.
-    pub fn undone(&self, originals: &Originals, find: Find) -> BTreeMap<String, Digest> {
+    pub fn undone(&self, originals: &Originals, find: Find) -> BTreeMap<String, Undone> {
         let undo = |(name, (kind, left)): (&String, &(Kind, Vec<u8>))| {
             let region = find(name).filter(|it| it.len() == left.len())?;
             let saved = self.image.array(name).filter(|it| it.len() == left.len())?;
@@ -129,7 +129,7 @@ impl SetUp {
                         let original = originals.and_then(|it| it.get(&offset));
                         let original = original.map_or(&saved[place], Vec::as_slice);
                         if cell != original {
-                            written.add(cell);
+                            written.add(cell, offset);
                             cell.copy_from_slice(original);
                         }
                     } else {
@@ -137,9 +137,22 @@ impl SetUp {
                     }
                 }
             });
-            (has_moved_on == (*kind != Kind::Integer) && !written.is_wipe()).then(|| (name.clone(), digest))
+            let (is_field, is_wipe) = (*kind != Kind::Integer, written.is_wipe());
+            let sample = if is_field { written.sample } else { Sample::new() };
+            (has_moved_on == is_field && !is_wipe).then(|| (name.clone(), Undone { digest, sample }))
         };
         self.left.iter().filter_map(undo).collect()
+    }
+
+    /// For each value of any rank's `sample`, 1 if this rank has saved it in another cell of the array. A set-up's own cell is none.
+    pub fn find_sources(&self, name: &str, sample: &Sample, originals: &Originals) -> Vec<u8> {
+        let (saved, originals) = (self.image.array(name).unwrap_or_default(), originals.get(name));
+        let has_source = |(value, &copy): (&Vec<u8>, &usize)| {
+            let is_source = |offset| offset != copy && originals.is_none_or(|it| !it.contains_key(&offset));
+            let mut cells = saved.chunks(value.len()).zip((0..).step_by(value.len()));
+            cells.any(|(cell, offset)| cell == value && is_source(offset))
+        };
+        sample.iter().map(has_source).map(u8::from).collect()
     }
 }
 

@@ -99,6 +99,25 @@ pub fn refuse_abandoned(
     }
 }
 
+/// A halo gets what other cells have, and first values that overwrite results do not. The first rank whose set-up has changed a
+/// field stands for all. All ranks call it.
+pub fn excuse_only_copies(comm: &Communicator, check: &mut Check) -> Result {
+    let Some(set_up) = &check.set_up else { return Ok(()) };
+    let fields = check.undone.iter().filter(|it| !it.1.sample.is_empty()).map(|it| it.0.clone()).collect();
+    for_each_key(comm, &fields, |wanted| {
+        let own = fields.iter().find(|name| key(name) == wanted);
+        let (name, sample) =
+            first_of(comm, own.map(|name| (name.clone(), check.undone[name].sample.clone())))?
+                .expect("some rank has given the key");
+        let mut sources = set_up.find_sources(&name, &sample, &check.record.preface.originals);
+        comm.allreduce(InPlace, &mut sources, Operation::Max)?;
+        if sources.contains(&0) {
+            check.undone.remove(&name);
+        }
+        Ok(())
+    })
+}
+
 /// Whether this rank's record ends before one of its `arrays` has changed. One that is the same on all ranks, at this commit and
 /// at the checkpoint, has been compared on another. All ranks call it.
 fn has_lagged(

@@ -47,6 +47,24 @@ pub unsafe fn is_well_formed(descriptor: Ref) -> bool {
 /// buffer that the plug-in has misjudged is refused, and never sent wrongly.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mpi_shoal_mend_strides(head: *mut Head) {
+    // SAFETY: the caller's contract.
+    if unsafe { make_dense(head) } {
+        refuse(
+            "a buffer that should be contiguous has come with gaps, as may a local array that x = pack(...) has allocated \
+             in another file; allocate it before the assignment, or pass a copy",
+        );
+    }
+}
+
+/// The same for a file that has such an assignment. There a stride proves nothing, so the plug-in is believed.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mpi_shoal_set_strides(head: *mut Head) {
+    // SAFETY: the caller's contract.
+    unsafe { make_dense(head) };
+}
+
+/// Returns whether it had the strides of a section with gaps.
+unsafe fn make_dense(head: *mut Head) -> bool {
     // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank, and was made for this call.
     let (first, element_bytes, dimensions) = unsafe {
         let dimensions = (&raw mut (*head).dimensions).cast::<[isize; 3]>();
@@ -60,12 +78,7 @@ unsafe extern "C" fn mpi_shoal_mend_strides(head: *mut Head) {
         is_unset |= *extent > 1 && !is_possible;
         (*stride, dense_bytes) = (dense_bytes, dense_bytes.wrapping_mul(*extent));
     }
-    if differs && !is_unset && dense_bytes != 0 {
-        refuse(
-            "a buffer that should be contiguous has come with gaps, as may a local array that x = pack(...) has allocated; \
-             allocate it before the assignment, or pass a copy",
-        );
-    }
+    differs && !is_unset && dense_bytes != 0
 }
 
 #[repr(C)]

@@ -32,6 +32,14 @@ def flush(descriptors: list[int]) -> str:
     return ""
 
 
+def place_in_input() -> str:
+    """How far the script has read in its standard input, or -1. A commit compares that with an earlier job's place."""
+    try:
+        return str(sys.__stdin__.tell())  # type: ignore[union-attr]
+    except Exception:  # It is closed, or a `for` is going through it.
+        return "-1"
+
+
 def _streams() -> list[object]:
     global _witness
     kinds = set().union(*map(_kinds, (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.BufferedIOBase)))

@@ -15,6 +15,7 @@ use libc::{O_ACCMODE, O_RDONLY, O_TRUNC, O_WRONLY};
 use serde::{Deserialize, Serialize};
 
 use super::calls::Call;
+use super::python::Python;
 use super::{guard, manifest, start};
 use crate::beginning;
 use crate::exit::{is_stream_unused, streams_of, with_streams_of};
@@ -178,6 +179,12 @@ pub fn place_in_standard_input() -> Option<(u64, bool)> {
         });
     } else if let [runtime] = Runtime::all()[..] {
         exact = runtime.tell(5);
+    }
+    if exact <= 0 || exact as u64 == ahead {
+        exact = Python::lock()
+            .and_then(|it| it.place_in_input())
+            .filter(|&it| (it as u64) < ahead)
+            .unwrap_or(exact);
     }
     Some(if exact > 0 { (exact as u64, true) } else { (ahead, false) })
 }

@@ -70,6 +70,11 @@ impl Python {
         }
     }
 
+    /// What `sys.stdin` says of its place.
+    pub fn place_in_input(&self) -> Option<i64> {
+        self.run("place_in_input()", EXPRESSION, self.globals()?)?.parse().ok()
+    }
+
     /// Those of `flush.py`, which is run once.
     fn globals(&self) -> Option<Object> {
         static GLOBALS: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());

@@ -161,6 +161,11 @@ impl Store {
         self.roots_above(path.parent()?).find_map(|root| root.find(path))
     }
 
+    /// Whether it has been given files that belong in this folder, or further down.
+    pub(super) fn has_files_below(&self, folder: &Path) -> bool {
+        self.roots_above(folder).any(|root| Part::ALL.into_iter().any(|it| root.entry(it, folder).is_dir()))
+    }
+
     /// The file that will be at `path` after the first protect, if that is one of the store's.
     pub fn kept(&self, path: &Path) -> Option<PathBuf> {
         self.find(path).filter(|it| it.0.comes_back()).map(|it| it.1)

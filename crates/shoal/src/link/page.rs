@@ -45,6 +45,8 @@ pub enum Word {
     CommitsAtVainSync = 88,
     /// See [`note_repeated_commit`](super::note_repeated_commit).
     RepeatedCommit = 96,
+    /// Who has last sent a model a signal that [its own handler has had](shoal_program::exit::heed_warnings), or 0.
+    Signaller = 120,
 }
 
 /// The model ends because another rank has aborted.

@@ -44,6 +44,17 @@ impl Code {
         calls.all(|it| it.ends_with("_sh8") || ["wtime", "wtick"].contains(&it))
     }
 
+    /// Whether an array takes over the memory of a function's result, as in `x = pack(...)`. That never sets the unit of its strides.
+    pub fn adopts_a_result(&self) -> bool {
+        let is_data = |side: &str| side.rsplit_once(".dataD.").is_some_and(|it| it.1.parse::<u64>().is_ok());
+        let mut sides = self.0.lines().filter_map(|line| line.trim().strip_suffix(';')?.split_once(" = "));
+        sides.any(|(array, result)| {
+            let is_named =
+                numbered(array).is_some_and(|((name, _), _)| !name.is_empty() && !name.contains('.'));
+            is_named && is_data(array) && result.starts_with("D.") && is_data(result)
+        })
+    }
+
     /// The arrays whose descriptor is first set from itself, so that it describes whatever lay on the stack.
     /// gfortran 13 to 16 do that for `associate (x => (cells%depth))`, and the parse tree has lost the parentheses.
     pub fn unset_arrays(&self) -> HashSet<&str> {

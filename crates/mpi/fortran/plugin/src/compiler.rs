@@ -52,6 +52,10 @@ pub struct Compiler {
     matches_extended: bool,
     /// Whether it may have `real(4)`, though a flag has widened the default reals.
     has_single_reals: bool,
+    /// Whether it also gives that to a call as `MPI_REAL` or its kin.
+    narrows_reals: bool,
+    /// See [`Code::adopts_a_result`].
+    adopts_a_result: bool,
     /// Whether it [takes a procedure's address](Code::takes_a_procedures_address), and its [count](tree::interoperable_declarations).
     pub takes_address: bool,
     pub interoperable_declarations: usize,
@@ -77,6 +81,8 @@ impl Compiler {
             has_bare_sizeof: false,
             matches_extended: false,
             has_single_reals: false,
+            narrows_reals: false,
+            adopts_a_result: false,
             takes_address: false,
             interoperable_declarations: 0,
         };
@@ -159,7 +165,7 @@ impl Compiler {
 
     /// False if it fails, and has said why.
     pub fn compile(&self, descriptors: Descriptors, calls: &[Call]) -> io::Result<bool> {
-        let stubs = Stubs::of(if self.assembly().is_some() { calls } else { &[] });
+        let stubs = Stubs::of(if self.assembly().is_some() { calls } else { &[] }, self.adopts_a_result);
         let draft = self.scratch.path().join("draft.s");
         let mut command = self.translation(descriptors, if stubs.is_empty() { &[] } else { &["-o"] })?;
         if !stubs.is_empty() {
@@ -191,6 +197,7 @@ impl Compiler {
             (self.has_bare_sizeof, "bare_sizeof"),
             (self.matches_extended, "matches_extended"),
             (self.has_single_reals, "single_reals"),
+            (self.narrows_reals, "narrow_buffers"),
         ];
         all.into_iter().filter_map(|(is_due, name)| is_due.then_some(name))
     }
@@ -269,9 +276,11 @@ impl Compiler {
             return Ok(Some(Vec::new()));
         }
         let parse_tree = parse_tree.unwrap_or_default();
+        self.adopts_a_result = code.adopts_a_result();
         self.takes_address = code.takes_a_procedures_address();
         self.interoperable_declarations = tree::interoperable_declarations(&parse_tree);
         let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
+        self.narrows_reals = may_mix_reals && calls.iter().any(Call::narrows_reals);
         let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
         for call in &mut calls {
             call.note_operands(in_code, in_tree);

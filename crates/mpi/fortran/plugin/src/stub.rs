@@ -15,12 +15,12 @@ const REGISTERS: usize = 6;
 
 enum Task {
     NoteOperands(Operands),
-    /// For the arguments in these places.
-    MendStrides(Vec<usize>),
+    /// For the arguments in these places, by this function of the library's.
+    MendStrides(Vec<usize>, &'static str),
 }
 
 /// The places where a call has a whole allocatable array, and no call of its procedure in the file has anything with gaps.
-/// The library checks that again, so a mistake here costs a refusal.
+/// The library checks that again where it can.
 pub fn mendable(call: &Call, all: &[Call]) -> Vec<usize> {
     let is_contiguous = |it: &Buffer| {
         let may_have_gaps =
@@ -41,12 +41,14 @@ pub fn mendable(call: &Call, all: &[Call]) -> Vec<usize> {
 pub struct Stubs(BTreeMap<String, Task>);
 
 impl Stubs {
-    pub fn of(calls: &[Call]) -> Self {
+    /// In a file that [adopts a result](crate::code::Code::adopts_a_result), any stride may be what lay on the stack.
+    pub fn of(calls: &[Call], adopts_a_result: bool) -> Self {
+        let mend = if adopts_a_result { "mpi_shoal_set_strides" } else { "mpi_shoal_mend_strides" };
         let task = |call: &Call| {
             let same = calls.iter().filter(|it| it.name == call.name);
             if !call.mended.is_empty() {
                 let places = (0..REGISTERS).filter(|at| same.clone().any(|it| it.mended.contains(at)));
-                return Some((format!("{}_cdesc", call.name), Task::MendStrides(places.collect())));
+                return Some((format!("{}_cdesc", call.name), Task::MendStrides(places.collect(), mend)));
             }
             let task = Task::NoteOperands(same.fold(0, |all, it| all | it.operands));
             (cfg!(target_arch = "x86_64") && call.may_hide_its_format())
@@ -87,10 +89,9 @@ fn stub(symbol: &str, task: &Task) -> String {
 \tmov ${operands}, %edi
 \tcall *%rax\n"
         ),
-        Task::MendStrides(places) => {
-            let mend = |at| {
-                format!("\tmov {}(%rsp), %rdi\n\tcall mpi_shoal_mend_strides@PLT\n", 8 * (REGISTERS - 1 - at))
-            };
+        Task::MendStrides(places, function) => {
+            let mend =
+                |at| format!("\tmov {}(%rsp), %rdi\n\tcall {function}@PLT\n", 8 * (REGISTERS - 1 - at));
             places.iter().map(mend).collect()
         }
     };

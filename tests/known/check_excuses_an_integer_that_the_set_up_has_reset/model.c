@@ -1,4 +1,4 @@
-/* A common slip: one array gets its first values, which are not all alike, after its protect, and not before. Rank 1 crashes once, in step 25. */
+/* A common slip: a single integer gets its first value, which is not zero, after its protect, and not before. Rank 1 crashes once, in step 25. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -12,7 +12,7 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("floods", &floods, 1, MPI_INT);
     MPIX_Checkpoint_protect("gauge", gauge, 1000, MPI_DOUBLE);
-    for (int i = 1; i <= 60 && atoi(getenv("CONTROL")) != 1; i++) gauge[i] = -i;
+    if (step == 0 || atoi(getenv("CONTROL")) != 1) floods = 10;
     while (step < 60) {
         double inflow = 1;
         step++;

@@ -19,6 +19,8 @@ int main(void) {
     int rank;
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPIX_Run_resilient(model, rank == 0 ? fopen("series", "w") : NULL);
+    if (rank == 0 && system(": > series"))
+        return 1;
+    MPIX_Run_resilient(model, rank == 0 ? fopen("series", "r+") : NULL);
     return MPI_Finalize();
 }
