@@ -21,16 +21,29 @@ In the record no call that succeeded had wrong data. All five of its finds came 
 `full_checkpoint_disk_ends_job` wants status 0 from a job that ran to its end on a full disk. `unsaved_last_checkpoint_ends_with_status_0` wants none.
 Only a signal and a sync tell their models apart, and a chain's job that stops by its step count has neither. So the job goes on to its end, and then fails.
 
+## Leads that have since been staged
+
+All showed: [a user's dated copy](bugs/users-copy-is-taken-for-a-checkpoint.md), [links, and a file that only commands write](bugs/links-and-a-repeated-set-up.md), [`pack`](bugs/stub-refuses-a-packed-array.md) and [`MPI_NO_OP`](bugs/real-4-as-widened-mpi-real-is-refused.md). All but the commands' file are mended.
+
+## Known issues that were looked at again, and left
+
+These are reasons, and no attempt was built.
+
+| Case | Why |
+|---|---|
+| `state_of_a_nodes_first_rank_is_lost` | In its form `all`, the images and calls are those of a right model in which some ranks' array has yet to change. With no step to compare, only a refusal of every new layout would catch it. For `named`, to refuse any array that the image lacks would also refuse a right model that first protects one at the head of a step |
+| `script_blanks_a_series` | A digest of a series' end would show it. But a killed job may itself have rewritten that end after the commit, as with a footer or a preallocated record, and nothing says when a killed job last wrote. So it would refuse right resumes. A stamp that keepers leave as they end in order would be sound, for those endings |
+| `job_that_rewrites_a_file_it_read_cannot_recover` | The repeated set-up really reads another file, or none. ddb33aa3 went on, and was wrong if a setting in it acted later. A status file cannot be told from that, so only a kept copy mends it |
+| `resumed_set_up_cannot_edit_its_output` | A real write would let gfortran cut the series behind the header. ddb33aa3 wrote to a draft, and dropped the edit in silence |
+
 ## Leads, which nobody has staged
 
 - Halos may starve the copies that a recovery makes again. Those begin only when the model enters the loop, so a long set-up leaves one holder.
 - `is_overdue` in the keepers' votes counts a suspension against the wait for spares. Keepers without a quorum leave one by one, so Hydra could kill one that is saving.
 - A SIGTERM within 10 s of another node's drain is passed on. A crash just after a drain can send the ranks back, and use up the spares.
 - Without a join directory, a cut that takes a working node and the spares' node should end the job with no wait.
-- A user's copy inside a run's folder, as in `run-*/2027-01-10`, is removed with it. A stalled disk may block a recovery from memory.
-- A series that a command empties and only children write is damaged by a recovery. Symbolic links that the steps make are lost if the set-up clears their folder. A hard link that a resumed set-up makes to its series stays empty.
+- A stalled disk may block a recovery from memory.
 - Static classic NetCDF has no undo log. A commit may skip a Zarr store's flush if a thread is inside MPI.
 - A thread that the gate holds with the allocator's lock may keep another from its error. The gate also holds the ranks of a cut-off side at their first write.
-- `x = pack(...)` in an allreduce ends the job under `-g -fcheck=all`, where ddb33aa3 ran it. `MPI_Get_accumulate` with `MPI_NO_OP` refuses `real(4)` as a widened `MPI_REAL`.
 - 170 nodes on one core gave 56 reports of one lost host. Above 16 nodes, a job can end over 10 s after a fault if its reporter fails then too.
 - Freeing 4,000 windows took 9 s.

@@ -324,6 +324,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [No receive would have been accepted by the `cxi` provider](libfabric-short-tags.md)
 - [libfabric wrote a byte into a file that had taken one of its descriptors](libfabric-writes-into-the-programs-files.md)
 - [A link with no way round was found only once a computing rank entered the call](link-unseen-while-its-peer-computes.md)
+- [A repeated set-up lost symbolic links, and left hard ones behind](links-and-a-repeated-set-up.md)
 - [A listening thread's wait failed before it could be cancelled](listener-fails-before-its-cancel.md)
 - [Lists of outputs dropped names in silence](lists-of-outputs-dropped-names.md)
 - [A living rank was excused in advance](living-rank-was-excused.md)
@@ -532,7 +533,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Respawned processes waited for a job whose ranks had all died](respawns-waited-for-a-dead-job.md)
 - [A restore forgot an array's order and type](restore-forgets-the-layout.md)
 - [A restore overwrote quicker ranks' accumulates](restore-overwrites-one-sided-update.md)
-- [A restore races with a neighbour's loads from a shared window (open)](restore-races-with-loads-from-a-shared-window.md)
+- [A restore races with a neighbour's loads from a shared window](restore-races-with-loads-from-a-shared-window.md)
 - [A job with other arguments resumed a checkpoint](resume-accepts-other-arguments.md)
 - [A program with one more array resumed a checkpoint that lacked it](resume-accepts-other-arrays.md)
 - [An array was resumed as another type](resume-reads-an-array-as-another-type.md)

@@ -24,6 +24,8 @@ A program that has shown one size in Fortran's calls, and means the other only i
 So the plug-in now marks a file that gives `MPI_REAL` a `real(4)` buffer, and that counts on every rank as such an empty call does. The test's use `s` holds it.
 That also refuses a program which never makes that call, and asks for the size before it has passed a wide buffer.
 
+**A fetch was refused.** With `MPI_NO_OP`, `MPI_Get_accumulate` has no origin to narrow its target. Its result now does so too.
+
 **Still open.** The plug-in cannot see [a datatype in a variable](../../tests/known/mpi_real_in_a_variable_has_two_sizes). Comparing the ranks in `MPI_Finalize` would, but too late, and it would refuse coupled programs that each mean their own size.
 
 Later cases: `c_routine_sums_single_precision_as_doubles`, `type_size_misleads_single_precision_writers`.

@@ -2,7 +2,7 @@
 program single
   use mpi
   implicit none
-  real(4), asynchronous :: narrow(4), got(4)
+  real(4), asynchronous :: narrow(4), got(4), fetched(4)
   real :: wide(2)
   character(20) :: uses
   integer :: error, rank, at, length, window, status(MPI_STATUS_SIZE)
@@ -22,8 +22,10 @@ program single
       call MPI_Win_fence(0, window, error)
       call MPI_Put(narrow, 4, MPI_REAL, rank, 0_8, 4, MPI_REAL, window, error)
       call MPI_Win_fence(0, window, error)
+      call MPI_Get_accumulate(narrow, 0, MPI_REAL, fetched, 4, MPI_REAL, rank, 0_8, 4, MPI_REAL, MPI_NO_OP, window, error)
+      call MPI_Win_fence(0, window, error)
       call MPI_Win_free(window, error)
-      call check(all(got == narrow), 'a put of them')
+      call check(all(got == narrow .and. fetched == narrow), 'a put and a fetch of them')
     case ('w')
       wide = 0.1
       call MPI_Allreduce(MPI_IN_PLACE, wide, 2, MPI_REAL, MPI_SUM, MPI_COMM_WORLD, error)

@@ -6,7 +6,7 @@
  *   open=MODE  opens the series as a stream       head    writes the header to that       close   closes it
  *   probe      opens it with r+, or else begins it          map     maps it for writing       count   adds one to the file `count`
  *   mpi        makes it by MPI, exclusively, and keeps that open          move=FROM,TO, remove=NAME, sh=SCRIPT, cd=FOLDER
- *   unlink=NAME, mkdir=NAME   insist on that call
+ *   unlink=NAME, mkdir=NAME, symlink=NAME (to ../series)   insist on that call
  *   directory=PATH   every rank sets SHOAL_CHECKPOINT_DIR          meet (all ranks, in a barrier), crash, lose (its keeper), stop (the job), quit (by finalizing), hang
  *
  * After step AT (17), the rank VICTIM (1) does the word FATE (crash), once. Each step also writes PLOTS (0) files to the folder `plots`.
@@ -58,6 +58,7 @@ static void act(char *word) {
     if (IS("remove")) remove(value);
     if (IS("unlink")) CHECK(!unlink(value), "%m");
     if (IS("mkdir")) CHECK(!mkdir(value, 0777), "%m");
+    if (IS("symlink")) CHECK(!symlink("../series", value), "%m");
     if (IS("cd")) CHECK(!chdir(value), "%m");
     if (IS("directory")) setenv("SHOAL_CHECKPOINT_DIR", value, true);
     if (IS("sh")) CHECK(!setenv("SCRIPT", value, true) && !system("sh $SCRIPT"), "%s has failed", value);

@@ -25,3 +25,7 @@ pub const REDUCED_BYTES: usize = 16 << 10;
 
 /// How long a job that resumes waits for the end of the one before, whose processes may still be dying.
 pub const DYING_JOB_TIME: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// How long a rank that shares a window waits for the others to restore their arrays, and how often it looks.
+pub const RESTORES_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+pub const RESTORES_POLL: std::time::Duration = std::time::Duration::from_millis(1);

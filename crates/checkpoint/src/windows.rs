@@ -1,8 +1,12 @@
-//! Comparing the ranks' restores of windows with their one-sided accesses.
+//! Keeping the ranks' restores of windows apart from their accesses: one-sided calls are compared with them, and loads wait for them.
 
-use shoal::{Communicator, InPlace, Operation, Rank};
+use std::thread::sleep;
+use std::time::Instant;
+
+use shoal::{Communicator, InPlace, Operation, Rank, Shipment};
 
 use crate::error::{Result, fail};
+use crate::limits::{RESTORES_POLL, RESTORES_WAIT};
 
 const BITS: usize = u64::BITS as usize;
 
@@ -59,6 +63,46 @@ impl WindowUse {
                 Misuse,
                 "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"
             );
+        }
+        Ok(())
+    }
+}
+
+/// How far a pass from a checkpoint has got in restoring its arrays.
+#[derive(Default)]
+pub(crate) enum Restoring<'job> {
+    /// So many bytes of this rank's are left.
+    Own(usize),
+    /// This ends once all ranks have restored theirs, or have met.
+    Others(Shipment<'job>),
+    #[default]
+    Done,
+}
+
+impl<'job> Restoring<'job> {
+    pub fn note(&mut self, comm: &Communicator<'job>, bytes: usize) {
+        if let Self::Own(left) = self {
+            *left = left.saturating_sub(bytes);
+            if *left == 0 {
+                *self = Self::Others(comm.start_barrier());
+            }
+        }
+    }
+
+    /// For a rank that can load what others restore. It waits only behind its last array. Another rank may
+    /// need this one's message before it restores its own, so the wait has a bound.
+    pub fn await_others(&self) {
+        let (Self::Others(barrier), since) = (self, Instant::now()) else { return };
+        while !barrier.is_complete() && since.elapsed() < RESTORES_WAIT {
+            sleep(RESTORES_POLL);
+        }
+    }
+
+    /// All ranks call it, before their next collective on `comm`.
+    pub fn end(&mut self, comm: &Communicator<'job>) -> Result {
+        self.note(comm, usize::MAX);
+        if let Self::Others(barrier) = std::mem::take(self) {
+            barrier.wait()?;
         }
         Ok(())
     }

@@ -15,9 +15,8 @@ static int model(void *unused) {
     if (step == 0 || atoi(getenv("CONTROL")) != 1) floods = 10;
     while (step < 60) {
         double inflow = 1;
-        step++;
         MPI_Allreduce(MPI_IN_PLACE, &inflow, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-        gauge[step] = inflow;
+        gauge[++step] = inflow;
         floods += step == 5;
         if (step == 25 && rank == 1 && access("late", F_OK)) fclose(fopen("late", "w")), raise(SIGKILL);
         if (step % 10 == 0) MPIX_Checkpoint_commit();

@@ -66,6 +66,14 @@ fn a_message_from_before_the_restore_does_not_allow_an_access() {
 }
 
 #[test]
+fn a_load_from_a_shared_window_waits_for_its_owners_restore() {
+    for way in ["load", "send"] {
+        let run = Site::new().job("", &Program::test("shared_restore"), way).layout("1x2").run();
+        assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    }
+}
+
+#[test]
 fn an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused() {
     for way in ["message", "fence", "table"] {
         assert_recovered(&Site::new().run(&format!("WAY={way} VICTIMS=2"), "ordered_access"));

@@ -84,6 +84,16 @@ fn the_store_is_out_of_the_reach_of_a_set_up_that_clears_its_whole_folder() {
     });
 }
 
+#[test]
+fn so_are_the_symbolic_links_that_the_steps_have_made_and_kept() {
+    let steps = "IN_2=symlink=plots/kept;symlink=plots/gone IN_7=sh=../tidy";
+    let prepare = "echo 'rm -rf plots; mkdir plots' > ../clear; echo 'rm plots/gone' > ../tidy";
+    outlives_all(&format!("BEFORE=sh=../clear;open=w;head {steps}"), prepare, |site, fate| {
+        assert_eq!(read(site, "plots/kept"), series(30), "{fate}");
+        assert!(!site.path("plots/gone").is_symlink(), "{fate}");
+    });
+}
+
 /// Their names fill over a MiB between two commits.
 #[test]
 fn no_list_of_files_has_a_bound() {
@@ -126,6 +136,13 @@ fn the_last_runs_series_is_moved_away_once() {
             assert_eq!(read(site, "old"), "last\n")
         });
     }
+}
+
+#[test]
+fn a_hard_link_that_the_set_up_makes_leads_to_the_series() {
+    outlives_all("BEFORE=open=w;head;sh=../link", "echo 'ln -f series alias' > ../link", |site, fate| {
+        assert_eq!(read(site, "alias"), series(30), "{fate}");
+    });
 }
 
 #[test]

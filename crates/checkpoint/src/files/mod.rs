@@ -149,6 +149,7 @@ impl Checkpoints<'_> {
             let sent = self.comm.backlog().sent;
             self.bring_files_back().inspect_err(|error| self.lost_output = Some(error.to_string()))?;
             self.own_messages += self.comm.backlog().sent - sent;
+            self.begin_restoring();
         }
         Ok(())
     }

@@ -277,6 +277,9 @@ impl Body {
                 self.checks += &format!("default_real::guess(&mut {name}_c);");
             }
             if *name == "target_datatype" {
+                if procedure.parameter("result_datatype").is_some() {
+                    self.checks += "default_real::follow(&mut target_datatype_c[0], read(result_datatype), result_datatype_c[0]);";
+                }
                 self.checks += "default_real::follow(&mut target_datatype_c[0], read(origin_datatype), origin_datatype_c[0]); \
                                 let is_target_promoted = kinds::has_promoted(&target_datatype_c);";
             }

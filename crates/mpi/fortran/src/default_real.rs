@@ -75,7 +75,7 @@ pub unsafe fn fit(datatype: &mut Handle, buffers: &[(bool, Ref)]) {
     }
 }
 
-/// Narrows a one-sided call's promoted `target`, if the origin's datatype was `given` as promoted and is `fitted` to 4 bytes.
+/// Narrows a one-sided call's promoted `target`, if the origin's or the result's datatype was `given` as promoted and is `fitted` to 4 bytes.
 #[inline]
 pub fn follow(target: &mut Handle, given: c_int, fitted: Handle) {
     if narrowed(handle::widen(given)) == Some(fitted) {

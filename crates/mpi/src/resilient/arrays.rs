@@ -143,6 +143,9 @@ impl Protected {
             }
         } else {
             checkpoints.restore_region(&name, element.map(|element| format!("{element:?}")), &region)?;
+            if restores::is_any_shared() {
+                checkpoints.await_others_restores();
+            }
             let windows = restores::note_restore(&region)?;
             checkpoints.window_use.restored |= windows;
             if windows != 0 && checkpoints.has_sent() {

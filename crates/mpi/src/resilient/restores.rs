@@ -60,6 +60,12 @@ pub fn may_any_hold(mut arrays: impl Iterator<Item = Region>) -> bool {
     !windows.is_empty() && arrays.any(|array| windows.iter().any(|&window| holds(window, &array)))
 }
 
+/// Whether this rank may load from other ranks' memory, which no call shows.
+pub fn is_any_shared() -> bool {
+    let is_shared = |it: &Window| it.raw.flavour() == Flavour::Shared && it.raw.comm().size() > 1;
+    WINDOWS.handles().into_iter().any(|window| WINDOWS.inspect(window, is_shared).is_ok_and(|it| it))
+}
+
 /// For the start of the loop, which all ranks enter together. A restore may race with an access to these too.
 pub fn note_older_windows() {
     for window in WINDOWS.handles() {

@@ -1,5 +1,6 @@
 /* A resilient stencil whose ranks share their cells by MPI_Win_allocate_shared, and read their neighbours' by loads.
-   Usage: model CRASH [barrier]. Rank 1 is killed once, in step CRASH. It restores a large array of its own before its cell. */
+   Usage: model CRASH [barrier]. Rank 1 is killed once, in step CRASH. It restores a large array of its own before its cell.
+   The first load comes before the last protect. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -26,11 +27,14 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("large", large, rank == 1 ? LARGE : 1, MPI_DOUBLE);
     MPIX_Checkpoint_protect("cell", own, 1, MPI_UNSIGNED_LONG);
     if (has_barrier) meet(win);
+    unsigned long ahead = *next, late = 0;
+    MPIX_Checkpoint_protect("late", &late, 1, MPI_UNSIGNED_LONG);
     while (step < 40) {
-        unsigned long value = 31 * *own + *next;
+        unsigned long value = 31 * *own + ahead;
         meet(win);
         *own = value;
         meet(win);
+        ahead = *next;
         if (++step % 5 == 0) MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
         if (rank == 1 && step == crash && access("crashed", F_OK)) fclose(fopen("crashed", "w")), raise(SIGKILL);
     }
