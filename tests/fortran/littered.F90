@@ -3,11 +3,12 @@ program littered
   use mpi_f08
   implicit none
   real(8), target :: given(3) = [1, 2, 3]
-  real(8), pointer :: alias(:) => given
+  real(8), pointer :: alias(:)
 
   call MPI_Init()
 #ifdef BESIDE_A_POINTER
   ! This gets the file C descriptors.
+  alias => given
   call MPI_Bcast(alias, 3, MPI_REAL8, 0, MPI_COMM_WORLD)
 #endif
   call litter

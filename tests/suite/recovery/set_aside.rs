@@ -348,8 +348,7 @@ fn a_repeated_set_up_may_insist_on_making_the_folder_of_its_output() {
 #[test]
 fn a_series_that_was_renamed_since_the_commit_is_not_replaced_by_one_with_a_hole() {
     let site = Site::new();
-    site.shell("echo 'mv series whole; kill -9 $PPID' > publish");
-    let run = job(&site, &format!("{BEGINS} AT=22 VICTIM=0 FATE=sh=publish IN_22=move=series,whole@2")).run();
+    let run = job(&site, &format!("{BEGINS} AT=0 IN_22=move=series,whole;crash@1")).run();
     assert_failed(&run, "series has lost its bytes");
     assert_eq!(read(&site, "whole"), series(22));
 }
