@@ -15,7 +15,7 @@ Cases: `mistyped_directory_starts_afresh`.
 | Look for checkpoints in the folders beside it | Members of an ensemble lie side by side, and only their images say which files are whose |
 | **An output says where its checkpoints are** | Chosen, and the only one that was built |
 
-**Fix.** A file that the set-up begins and the steps write gets [an extended attribute](../../crates/program/src/files/owner.rs). A job that was to resume, and has found nothing, fails before its set-up empties, removes or replaces such a file, if that other directory still has anything. A copy of the file is free.
+**Fix.** A file that the set-up begins and the steps write gets [an extended attribute](../../crates/program/src/files/owner.rs). A job that was to resume, and has found nothing, fails before its set-up empties, removes or replaces such a file, if that other directory still has anything. A copy of the file is free, and so is a link to it. An `open` that may create but does not empty, as Fortran's default, counts only below the starting folder.
 
 **Test.** `a_resume_with_a_mistyped_directory_leaves_the_series_alone` in [set_aside.rs](../../tests/suite/recovery/set_aside.rs).
 

@@ -330,7 +330,8 @@ fn a_resume_with_a_mistyped_directory_leaves_the_series_alone() {
     // A chain may begin in a copy of the folder, or once the old checkpoints are gone.
     let copy = Site::new();
     copy.shell(&format!("cp -a {} .", site.path("series").display()));
-    assert_whole(&copy, &resumed(&copy, "open=w;head", "saved"));
+    copy.shell(&format!("ln -s {} input", site.path("series").display()));
+    assert_whole(&copy, &resumed(&copy, "unlink=input;open=w;head", "saved"));
     site.shell("rm -r saved");
     assert_whole(&site, &resumed(&site, "open=w;head", "next"));
 }

@@ -50,7 +50,8 @@ unsafe extern "C-unwind" fn note_and_pass_on(
     // SAFETY: the kernel has then passed the information. The handler is the program's for this signal.
     unsafe {
         match has_info.then(|| &*info).filter(|it| it.si_code <= 0).map(|it| it.si_pid() as u32) {
-            Some(pid) if pid == std::process::id() => {}
+            // A child from `fork` has the wrapper too.
+            pid if pid == Some(std::process::id()) || !crate::interception::is_own_process() => {}
             pid => sender.store(pid.filter(|&it| it != 0).map_or(u64::MAX, u64::from), Relaxed),
         }
         handler(signal, info, context)

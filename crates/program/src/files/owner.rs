@@ -9,6 +9,9 @@ use std::{fs, io};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
+use super::calls::resolve;
+use super::changes::Change;
+use super::manifest::HOME;
 use super::start;
 use super::store::is_same;
 
@@ -22,8 +25,11 @@ pub(super) fn mark(path: &Path) {
     }
 }
 
-/// For a file that the set-up is about to begin anew, in a job that has found nothing to resume. It allocates only for a marked one.
-pub(super) fn check_free(path: &CStr) -> io::Result<()> {
+/// For a call of the set-up, in a job that has found nothing to resume. It allocates only for a marked file.
+pub(super) fn check_free(path: &CStr, change: Change) -> io::Result<()> {
+    if !matches!(change, Change::Create | Change::Empty | Change::Remove | Change::MoveHere) {
+        return Ok(());
+    }
     let mut value = [0; libc::PATH_MAX as usize];
     let length = getxattr(path, ATTRIBUTE, &mut value[..]).unwrap_or(0);
     let mut parts = value[..length].split(|&byte| byte == 0).map(|it| Path::new(OsStr::from_bytes(it)));
@@ -33,10 +39,10 @@ pub(super) fn check_free(path: &CStr) -> io::Result<()> {
     };
     let is_visible = |entry: fs::DirEntry| !entry.file_name().as_bytes().starts_with(b".");
     let has_runs = fs::read_dir(theirs).into_iter().flatten().flatten().any(is_visible);
-    if has_runs
-        && !is_same(theirs, ours.as_ref())
-        && is_same(file, OsStr::from_bytes(path.to_bytes()).as_ref())
-    {
+    // To remove a link to the file does no harm. Fortran opens another run's output, for input, as if to create it.
+    let is_at_risk = resolve(OsStr::from_bytes(path.to_bytes()).as_ref(), change.is_write())
+        .is_some_and(|it| it == file && (change != Change::Create || it.starts_with(&*HOME)));
+    if has_runs && is_at_risk && !is_same(theirs, ours.as_ref()) {
         return Err(io::Error::other(format!(
             "{} has no checkpoint, and the set-up would overwrite {}, whose checkpoints are in {}; \
              set SHOAL_CHECKPOINT_DIR to that, or SHOAL_RESUME=off to start afresh",
