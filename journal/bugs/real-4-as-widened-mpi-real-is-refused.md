@@ -20,12 +20,11 @@ So C now gets a size only once a buffer has shown one, or if no file under the f
 **Cost.** Under `-fdefault-real-8` every file is parsed once more, and one with `real(4)` is not optimised at link time. Derived datatypes of `MPI_REAL` are still wide, and refuse `real(4)`.
 A program that has shown one size in Fortran's calls, and means the other only in C, is not caught.
 
-**A guess can travel.** The same tester had a rank with no cells lay out a file by `MPI_Type_size`. A `real(4)` buffer with a count of 0 contradicts that guess too, but a rank that passed none at all still got 8: `size_of_mpi_real_differs_between_ranks`.
-So the plug-in now marks a file that gives `MPI_REAL` a `real(4)` buffer, and that counts on every rank as such an empty call does. The test's use `s` holds it.
-That also refuses a program which never makes that call, and asks for the size before it has passed a wide buffer.
-
 **A fetch was refused.** With `MPI_NO_OP`, `MPI_Get_accumulate` has no origin to narrow its target. Its result now does so too.
 
-**Still open.** The plug-in cannot see [a datatype in a variable](../../tests/known/mpi_real_in_a_variable_has_two_sizes). Comparing the ranks in `MPI_Finalize` would, but too late, and it would refuse coupled programs that each mean their own size.
+**Still open.** A guess can travel. The same tester had a rank with no cells lay out a file by `MPI_Type_size`. A `real(4)` buffer with a count of 0 now contradicts that guess too, but [a rank that passes none at all](../../tests/known/size_of_mpi_real_differs_between_ranks) still gets 8.
+
+**An attempt that failed.** [The plug-in marked](../marking-narrow-buffers.patch) a file that gives `MPI_REAL` a `real(4)` buffer, and every rank then refused a wide guess. The case held. But `mpi_real_has_8_bytes_when_mpifort_widens_reals` failed: its program has such a call on a path that it does not take, asks for the size, and is right, as it was in ddb33aa3.
+Seen from one rank, the two are the same. Only the other ranks know, and `MPI_Type_size` is local. Comparing them in `MPI_Finalize` would be late, and would refuse coupled programs that each mean their own size.
 
 Later cases: `c_routine_sums_single_precision_as_doubles`, `type_size_misleads_single_precision_writers`.

@@ -4,7 +4,6 @@
 void mpi_shoal_note_block(const char *name, const void *address);
 void mpi_shoal_note_flags(const void *address), mpi_shoal_note_matches_extended(void), mpi_shoal_note_single_reals(void);
 void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_note_bare_sizeof(void);
-void mpi_shoal_note_narrow_buffers(void);
 void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
 
 /* Only the modules that are found without the plug-in have this block. So have another compiler's, unless mpifort sees the flags. See src/kinds.rs. */
@@ -29,9 +28,6 @@ __attribute__((weak, visibility("hidden"))) extern char shoal_matches_extended_[
 
 /* And this one to a file that has real(4) under -fdefault-real-8. See src/default_real.rs. */
 __attribute__((weak, visibility("hidden"))) extern char shoal_single_reals_[];
-
-/* And this one if it gives that to a call as MPI_REAL. */
-__attribute__((weak, visibility("hidden"))) extern char shoal_narrow_buffers_[];
 
 /* The modules for another compiler than gfortran replace this. See src/dialect.rs.
  * It is defined, since in a library gold gives a hidden function that is missing an address. */
@@ -67,8 +63,6 @@ __attribute__((constructor(101))) static void note_blocks(void) {
         mpi_shoal_note_matches_extended();
     if (shoal_single_reals_)
         mpi_shoal_note_single_reals();
-    if (shoal_narrow_buffers_)
-        mpi_shoal_note_narrow_buffers();
 
     /* Otherwise the compiler takes an alias for its target. */
     void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack, shoal_own_pack, shoal_own_unpack};

@@ -910,7 +910,7 @@ fn a_buffer_of_real_4_narrows_mpi_real_unless_a_call_without_a_buffer_has_guesse
     for uses in ["nwn", "nc4n", "w8w", "ins", "wsi"] {
         run(uses).assert_passed();
     }
-    for uses in ["8", "s", "si", "sn", "w8n", "wnc", "n4w"] {
+    for uses in ["8", "si", "sn", "w8n", "wnc", "n4w"] {
         assert_refused(&run(uses), UNKNOWN_SIZE);
     }
     built_by_shell("check.f90 only_wide.f90 size_in_c.c", compile, "-")("").assert_passed();

@@ -18,7 +18,7 @@ const NARROW_GUESS: u8 = 4;
 const WIDE_GUESS: u8 = 8;
 /// The plug-in has seen `real(4)` in a file whose default reals are wide.
 const NARROW_DECLARATION: u8 = 16;
-/// A call with buffers of `real(4)` has moved nothing, or the plug-in has seen one. Other ranks most likely use theirs.
+/// A call has moved nothing, but had buffers of `real(4)`. Other ranks most likely use theirs.
 const IDLE_NARROW_BUFFER: u8 = 32;
 
 /// Which of those this process has had.
@@ -39,12 +39,6 @@ fn note(event: u8) {
 #[unsafe(no_mangle)]
 extern "C" fn mpi_shoal_note_single_reals() {
     note(NARROW_DECLARATION);
-}
-
-/// Called by `blocks.c`.
-#[unsafe(no_mangle)]
-extern "C" fn mpi_shoal_note_narrow_buffers() {
-    note(IDLE_NARROW_BUFFER);
 }
 
 /// The datatype with reals of 4 bytes, for a promoted one.

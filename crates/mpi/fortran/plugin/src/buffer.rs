@@ -58,8 +58,6 @@ pub struct Buffer {
     pub is_transposed: bool,
     /// Its kind, if it is a variable or a function's pointer that is declared as numbers or logicals.
     pub kind: Option<Operands>,
-    /// It is a variable of `real(4)` or `complex(4)`.
-    pub has_single_reals: bool,
     /// It is a dummy `type(*)`.
     pub has_assumed_type: bool,
     /// What `associate` makes of it.
@@ -198,7 +196,6 @@ impl Buffer {
                 buffer.has_deferred_length |= declared.has("DEFERRED");
                 buffer.is_c_pointer = declared.has("c_ptr") || declared.has("c_funptr");
                 buffer.has_assumed_type = declared.0.contains("TYPE(*)");
-                buffer.has_single_reals = ["(REAL 4", "(COMPLEX 4"].iter().any(|it| declared.0.contains(it));
                 buffer.kind = kind(&declared).filter(|_| !buffer.has_assumed_type);
                 return Some(buffer);
             }

@@ -52,8 +52,6 @@ pub struct Compiler {
     matches_extended: bool,
     /// Whether it may have `real(4)`, though a flag has widened the default reals.
     has_single_reals: bool,
-    /// Whether it also gives that to a call as `MPI_REAL` or its kin.
-    narrows_reals: bool,
     /// See [`Code::adopts_a_result`].
     adopts_a_result: bool,
     /// Whether it [takes a procedure's address](Code::takes_a_procedures_address), and its [count](tree::interoperable_declarations).
@@ -81,7 +79,6 @@ impl Compiler {
             has_bare_sizeof: false,
             matches_extended: false,
             has_single_reals: false,
-            narrows_reals: false,
             adopts_a_result: false,
             takes_address: false,
             interoperable_declarations: 0,
@@ -197,7 +194,6 @@ impl Compiler {
             (self.has_bare_sizeof, "bare_sizeof"),
             (self.matches_extended, "matches_extended"),
             (self.has_single_reals, "single_reals"),
-            (self.narrows_reals, "narrow_buffers"),
         ];
         all.into_iter().filter_map(|(is_due, name)| is_due.then_some(name))
     }
@@ -280,7 +276,6 @@ impl Compiler {
         self.takes_address = code.takes_a_procedures_address();
         self.interoperable_declarations = tree::interoperable_declarations(&parse_tree);
         let (mut calls, seen) = tree::read(&parse_tree, code.unset_arrays());
-        self.narrows_reals = may_mix_reals && calls.iter().any(Call::narrows_reals);
         let [in_code, in_tree] = [&code.0, &parse_tree].map(|text| tree::wide_kinds(text));
         for call in &mut calls {
             call.note_operands(in_code, in_tree);

@@ -8,9 +8,6 @@ use crate::procedure::Procedure;
 use crate::scope::{Scope, Scopes};
 use crate::{stub, syntax};
 
-/// `MPI_REAL`, `MPI_COMPLEX` and `MPI_2REAL`, as the parse tree has them under `-fdefault-real-8`.
-const PROMOTED_DATATYPES: [&str; 3] = ["826", "827", "848"];
-
 pub struct Call {
     pub procedure: &'static Procedure,
     /// As it is called, so perhaps that of a twin.
@@ -18,8 +15,6 @@ pub struct Call {
     pub caller: String,
     pub has_c_descriptors: bool,
     pub has_all_arguments: bool,
-    /// Whether one is a [promoted datatype](PROMOTED_DATATYPES).
-    has_promoted_datatype: bool,
     /// One for each of the procedure's. The error is the text of one that cannot be read.
     pub buffers: Vec<Result<Buffer, String>>,
     /// Whether the file has any statement such as `p => cells%depth`.
@@ -50,11 +45,6 @@ impl Call {
                 (None, _) => UNDECLARED | kinds_in_code | if is_bare { kinds_in_tree } else { 0 },
             };
         }
-    }
-
-    /// Whether it means `real(4)` by a promoted datatype.
-    pub fn narrows_reals(&self) -> bool {
-        self.has_promoted_datatype && self.buffers.iter().flatten().any(|it| it.has_single_reals)
     }
 
     pub fn may_hide_its_format(&self) -> bool {
@@ -204,14 +194,7 @@ impl Reader<'_> {
         };
         let caller = self.scopes.0.iter().rev().find_map(|scope| scope.unit.clone()).unwrap_or_default().0;
         let mut names = self.scopes.0.iter().flat_map(|scope| scope.selectors.keys());
-        let is_promoted = |(at, text): (usize, &&str)| {
-            let is_count = procedure.buffers.iter().any(|it| it.0 + 1 == at);
-            !is_count
-                && PROMOTED_DATATYPES
-                    .contains(&text.trim_start_matches("mpi_datatype(").trim_end_matches(')'))
-        };
         self.calls.push(Call {
-            has_promoted_datatype: arguments.iter().flatten().enumerate().any(is_promoted),
             procedure,
             name: name.to_owned(),
             caller,
