@@ -331,7 +331,7 @@ fn a_resume_with_a_mistyped_directory_leaves_the_series_alone() {
     let copy = Site::new();
     copy.shell(&format!("cp -a {} .", site.path("series").display()));
     copy.shell(&format!("ln -s {} input", site.path("series").display()));
-    assert_whole(&copy, &resumed(&copy, "unlink=input;open=w;head", "saved"));
+    assert_whole(&copy, &resumed(&copy, "remove=input;open=w;head", "saved"));
     site.shell("rm -r saved");
     assert_whole(&site, &resumed(&site, "open=w;head", "next"));
 }
