@@ -47,3 +47,14 @@ These are reasons, and no attempt was built.
 - A thread that the gate holds with the allocator's lock may keep another from its error. The gate also holds the ranks of a cut-off side at their first write.
 - 170 nodes on one core gave 56 reports of one lost host. Above 16 nodes, a job can end over 10 s after a fault if its reporter fails then too.
 - Freeing 4,000 windows took 9 s.
+
+## What has run since those were mended
+
+Draft builds, on one machine with a load of 120 to 280. No case showed its bug. Neither three runs in a row nor 2,000 seeds fitted.
+
+| What | Commit | Result |
+|---|---|---|
+| The 96 cases of outputs, flushing, keeping, passes, gate and hook | 13c37541 | 87 held. Six lacked the installed examples, two are refused early as planned, and one found no slow node |
+| The same | 2eb3482b | 93 held. Two are refused early, and one job did not get far enough in its time |
+| The 82 cases of core, languages, lost, stored, loop and disk | 2eb3482b | 80 held. One is `full_checkpoint_disk_ends_job`, and one could not build its program |
+| Seeds 5000 to 5099 of [the differential test](seeded-set-ups.md) | 13c37541 | All right, with 198 faults |
