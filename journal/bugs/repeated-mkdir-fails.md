@@ -8,7 +8,7 @@ Cases: `repeated_mkdir_fails`.
 
 **Cause.** Only files are set aside, so the folder was still there.
 
-**Fix.** The model's own `mkdir` returns 0 for a folder that was born during this job, if the store has files of it. It is the one call that is not real. But what it claims is true afterwards, and it skips nothing.
+**Fix.** The model's own `mkdir` returns 0 for a folder that was born during this job, if the store has files of it. Only a process's first such call does: an existing test, whose set-up demands that a second fails, caught a first version. It is the one call that is not real. But what it claims is true afterwards, and it skips nothing.
 To move the folder away would pull it from under other ranks. To answer so for every folder would defeat programs that use an empty one as a mark or a lock.
 
 **Test.** `a_repeated_set_up_may_insist_on_making_the_folder_of_its_output` in [set_aside.rs](../../tests/suite/recovery/set_aside.rs).
