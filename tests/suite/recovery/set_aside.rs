@@ -84,6 +84,16 @@ fn the_store_is_out_of_the_reach_of_a_set_up_that_clears_its_whole_folder() {
     });
 }
 
+#[test]
+fn so_are_the_symbolic_links_that_the_steps_have_made_and_kept() {
+    let steps = "IN_2=symlink=plots/kept;symlink=plots/gone IN_7=sh=../tidy";
+    let prepare = "echo 'rm -rf plots; mkdir plots' > ../clear; echo 'rm plots/gone' > ../tidy";
+    outlives_all(&format!("BEFORE=sh=../clear;open=w;head {steps}"), prepare, |site, fate| {
+        assert_eq!(read(site, "plots/kept"), series(30), "{fate}");
+        assert!(!site.path("plots/gone").is_symlink(), "{fate}");
+    });
+}
+
 /// Their names fill over a MiB between two commits.
 #[test]
 fn no_list_of_files_has_a_bound() {
@@ -126,6 +136,13 @@ fn the_last_runs_series_is_moved_away_once() {
             assert_eq!(read(site, "old"), "last\n")
         });
     }
+}
+
+#[test]
+fn a_hard_link_that_the_set_up_makes_leads_to_the_series() {
+    outlives_all("BEFORE=open=w;head;sh=../link", "echo 'ln -f series alias' > ../link", |site, fate| {
+        assert_eq!(read(site, "alias"), series(30), "{fate}");
+    });
 }
 
 #[test]
@@ -295,6 +312,60 @@ fn records_that_another_program_has_taken_are_missed() {
     let site = Site::new();
     site.shell("echo 'rm series; kill -9 $PPID $(ps -o ppid= $PPID)' > lose");
     assert_failed(&job(&site, "VICTIM=0 FATE=sh=lose").run(), "series has lost its bytes from 0 to 50");
+}
+
+#[test]
+fn a_resume_with_a_mistyped_directory_leaves_the_series_alone() {
+    let site = stopped(BEGINS);
+    if rustix::fs::setxattr(site.path(""), "user.test", b"", rustix::fs::XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: the file system has no extended attributes");
+    }
+    let resumed = |site, words, directory| {
+        job(site, &format!("BEFORE={words} SHOAL_RESUME=on SHOAL_CHECKPOINT_DIR={directory}")).run()
+    };
+    for words in ["open=w;head", "remove=series;open=a;head"] {
+        assert_failed(&resumed(&site, words, "saevd"), "series, whose checkpoints are in");
+        assert_eq!(read(&site, "series"), series(17));
+    }
+    // A chain may begin in a copy of the folder, or once the old checkpoints are gone.
+    let copy = Site::new();
+    copy.shell(&format!("cp -a {} .", site.path("series").display()));
+    copy.shell(&format!("ln -s {} input", site.path("series").display()));
+    assert_whole(&copy, &resumed(&copy, "remove=input;open=w;head", "saved"));
+    site.shell("rm -r saved");
+    assert_whole(&site, &resumed(&site, "open=w;head", "next"));
+}
+
+#[test]
+fn a_repeated_set_up_may_insist_on_making_the_folder_of_its_output() {
+    for fate in ["crash", "lose"] {
+        let site = Site::new();
+        let run = job(&site, &format!("BEFORE=mkdir=plots;open=w;head PLOTS=1 VICTIM=0 FATE={fate}")).run();
+        assert_whole(&site, &run);
+        assert_eq!(fs::read_dir(site.path("plots")).unwrap().count(), 30);
+    }
+}
+
+#[test]
+fn a_series_that_was_renamed_since_the_commit_is_not_replaced_by_one_with_a_hole() {
+    let site = Site::new();
+    let run = job(&site, &format!("{BEGINS} AT=0 IN_22=move=series,whole;crash@1")).run();
+    assert_failed(&run, "series has lost its bytes");
+    assert_eq!(read(&site, "whole"), series(22));
+}
+
+#[test]
+fn the_steps_may_begin_their_series_anew_after_a_recovery_once_they_have_written_it() {
+    let site = Site::new();
+    let run = job(&site, &format!("{BEGINS} IN_18=close;open=w;head")).run();
+    assert!(run.status.success() && run.stderr.contains("going on from"), "{run}");
+    assert_eq!(read(&site, "series").replace('\0', ""), series(30).replace(&series(18), "head\n"));
+}
+
+#[test]
+fn a_resumed_set_up_may_delete_the_output_that_it_has_opened() {
+    let site = stopped(BEGINS);
+    assert_whole(&site, &job(&site, "BEFORE=open=r+;unlink=series;close;open=w;head SHOAL_RESUME=on").run());
 }
 
 #[test]
