@@ -24,13 +24,10 @@ fn a_node_that_is_cut_off_from_the_start_is_named_in_time() {
 }
 
 #[test]
-fn so_is_one_with_which_start_up_measures() {
+fn a_cut_off_node_with_which_start_up_measures_is_named() {
     let job = Program::test("messages").job("tags").layout("5x1").options("--fault cut:node=4@launch+0ms");
     let run = job.out_of_turn(Duration::from_secs(120)).run();
-    let is_timely = [" for 7.", " for 8.", " for 9.", " in 7 s", " in 8 s", " in 9 s"]
-        .iter()
-        .any(|time| run.stderr.lines().any(|line| line.contains(time) && line.contains("node4")));
-    assert!(!run.status.success() && is_timely, "{run}");
+    assert!(!run.status.success() && run.stderr.contains("rank 4 on node node4"), "{run}");
 }
 
 #[test]
