@@ -297,6 +297,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Agree, shrink and rebuild had no deadline](late-for-an-agreement.md)
 - [Inquiries left too late in a large job](late-inquiries.md)
 - [A late keeper repeated the set-up](late-keeper-repeats-the-set-up.md)
+- [A resilient job took 50 s to start](resilient-start-took-fifty-seconds.md)
 - [A repeated `_from_group` call succeeded for some members only, long after the fault](late-member-succeeded-alone.md)
 - [Links were probed too seldom in a large job](late-probes.md)
 - [A recovery that was refused late lost the checkpoint from which it had started](late-refusal-drops-its-checkpoint.md)

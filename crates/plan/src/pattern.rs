@@ -69,7 +69,11 @@ impl Level {
     }
 
     fn part_of(&self, node: Node) -> usize {
-        self.parts.partition_point(|part| part.end <= node)
+        // No part is longer than the first. A single round has the most parts, and each is one node.
+        match &self.parts[0] {
+            first if first.len() == 1 => node - first.start,
+            _ => self.parts.partition_point(|part| part.end <= node),
+        }
     }
 
     fn link(&self, peer: Node, rootward: bool) -> Link {

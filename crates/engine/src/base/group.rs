@@ -42,11 +42,17 @@ impl Group {
         let (sorted, ranks) = if processes.is_sorted() {
             (processes.clone(), RankMap::from_ranges([ranks]))
         } else {
-            let mut ranks: Vec<_> = (0..ranks.end as u32).collect();
-            ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
+            // A rebuilt group is a few long ranges of processes, so it is those that are sorted, each by its first rank.
+            let range_at = |rank: Rank| processes.ranges(rank..ranks.end).next().expect("the rank exists");
+            let after = |&rank: &u32| {
+                Some(rank + range_at(rank as Rank).len() as u32).filter(|&it| (it as Rank) < ranks.end)
+            };
+            let mut firsts = Vec::from_iter(std::iter::successors(Some(0), after));
+            firsts.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
+            let firsts = firsts.iter().map(|&rank| rank as Rank);
             (
-                ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect(),
-                ranks.into_iter().collect(),
+                RankMap::from_ranges(firsts.clone().map(range_at)),
+                RankMap::from_ranges(firsts.map(|rank| rank..rank + range_at(rank).len())),
             )
         };
         let (sorted_indices, nodes) = (OnceLock::new(), OnceLock::new());

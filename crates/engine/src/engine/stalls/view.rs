@@ -146,7 +146,8 @@ impl<F: Fabric> Engine<F> {
             return Ok(());
         }
         let peer_table = &self.comms[&id].peer_table;
-        match peer_table.group.processes().position(|process| self.is_silent(process)) {
+        let silent = self.worker.processes(&self.worker.health.view.silent);
+        match silent.into_iter().filter_map(|process| peer_table.group.rank_of(process)).min() {
             Some(rank) => Err(peer_table.error(
                 &self.worker,
                 peer_table.blame(rank, Cause::Silent { whole_node: false }),
