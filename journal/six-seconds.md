@@ -37,3 +37,25 @@ A partition could be dated by one limit for the whole run: 7.2 s, or more while 
 
 Seeds from 10,000,000,000,000 stall one machine, a rack or all, for up to 6 s and up to five times. In half of them nothing else happens, and no error is allowed. Earlier seeds draw what they always did.
 The first 600 found that an idle spare whose machine stalls as the job ends misses the news, and stays until the outage deadline. Any cut does that, and the oracle allows it for both.
+
+## Numbers
+
+Simulated, one run each. First the agents alone: 512 nodes, 20 ms each way, a tenth of all packets lost, and 6 s. Each cell is how many nodes blame somebody.
+
+| What stalls | Without the push | Now |
+|---|--:|--:|
+| One node | 1 | 0 |
+| A rack of 64 | 2 | 0 |
+| One process | 209 | 0 |
+| Every link, while the nodes run on | 16 | 0 |
+
+In the whole simulator, a rack of 128 nodes that all talk to each other is cut off for 6 s. That gave an error, and now costs 9.6 s.
+On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all give no error, and none costs over 13 s. That plan connects a node to about 43 others.
+
+## What is left
+
+- All pairs of 512 nodes, and nodes of 64 ranks, have not been simulated with a stall. Nothing here has run on real machines with a stall.
+- A stall is still added to a link's stall before it, if nothing at all crossed that link meanwhile.
+- `also_among_twenty_nodes`, the late errors behind a pause, and the known issues of too few cores are unchanged.
+- Ranks with few files stay stalled for seconds after an outage, and a second one can then end the job with a broken link. That is in the channels.
+- Each of 3,000 shrinks still visits every communicator and request. That holds up the rank and not its heartbeat, so it does not explain ranks that were once left out.
