@@ -50,7 +50,7 @@ Simulated, one run each. First the agents alone: 512 nodes, 20 ms each way, a te
 | Every link, while the nodes run on | 16 | 0 |
 
 In the whole simulator, a rack of 128 nodes that all talk to each other is cut off for 6 s. That gave an error, and now costs 9.6 s.
-On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all give no error, and none costs over 13 s. That plan connects a node to about 43 others.
+On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all give no error, and cost 7.3, 9.0 and 7.3 s. That plan connects a node to about 43 others.
 
 ## What is left
 
