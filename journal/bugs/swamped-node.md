@@ -19,7 +19,7 @@ it is sent up to 316 probes a second. Then some link loses 14 probes in a row, o
 | The model's channels do not count a first handshake, as real ones do not | Probes fail, in 4 runs of 4 |
 | The same, and the agents' packets leave out of step | It fails in 4 runs of 4, and in 3 of them by probes |
 
-The model's channels lack [what real ones know of full links](../../docs/design/channels.md#full-links), so their reports prove little. The probes are the production code.
+The model's channels lack [what real ones know of full links](../../docs/design/channels.md#calm), so their reports prove little. The probes are the production code.
 
 **What is left to try.** A node whose queue overflows could say so in its status, and the others would then probe it more slowly. A link to it that is really broken would be found late.
 
