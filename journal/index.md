@@ -16,7 +16,7 @@
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
 - [bars-after-batches](bars-after-batches.md): every bar of speed after batches, the pool and compression; most are missed.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
-- [whole-network](whole-network.md): it measures with the farthest host of a survey, and divides a port among its nodes. [changed-tests-network](changed-tests-network.md) has a test that changed beside that.
+- [whole-network](whole-network.md): it measures with the farthest host of a survey, and divides a port among its nodes. [changed-tests-network](changed-tests-network.md) has the tests that changed.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [bands](bands.md): a large transpose trades with a few peers at a time, so it needs no grants and leaves short queues.
 - [spared-leaders](spared-leaders.md): no leader of a step carries a band's slabs; where the rest of a step goes, and why nodes of 192 lost.
@@ -54,12 +54,15 @@
 - [few-connections](few-connections.md): long allgathers in chunks, a restore within its aim, and where a commit's and an agree's time goes.
 - [few-peers](few-peers.md): the count of peers in the cost, and long reductions and broadcasts in pieces.
 - [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
+- [keepers-in-few-rounds](keepers-in-few-rounds.md): a start and a restart in half as many collectives, and their times among 32,768 ranks.
 - [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
 - [detours](detours.md): a stuck channel goes round its link; the tests that this replaced.
+- [six-seconds](six-seconds.md): a large job outlives a stall of 6 s, since the end of a silence is pushed. [changed-tests-agent](changed-tests-agent.md) lists what that changed.
+- [routine-runs](routine-runs.md): what a healthy job's agent and heartbeats cost, and what was taken off.
 - [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
@@ -79,7 +82,9 @@
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [turns-of-a-crowded-core](turns-of-a-crowded-core.md): with dozens of ranks to a core, timers allow for the queue, and half of all wake-ups go.
 - [needless-wake-ups](needless-wake-ups.md): a crowded transpose had not become slower, and needs two fifths less processor time when ranks wake only for work.
+- [credit-in-turns](credit-in-turns.md): where ranks queue for cores, a transpose has long slabs, a few leaders, scattered peers and a window that is timed as it runs.
 - [one-sleeper](one-sleeper.md): a waiter sleeps by itself on all its sources, and a step on a crowded core costs under half as much.
+- [crowded-steps](crowded-steps.md): one node speaks for its host, and halos are not sent twice; slices, binding and the order of code gained nothing.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures

@@ -637,6 +637,12 @@ fn so_it_is_if_a_real_or_an_address_lay_where_its_descriptor_is() {
 }
 
 #[test]
+fn with_c_descriptors_so_it_is_whatever_lay_there() {
+    let flags = "-DLITTER=16_8 -DBESIDE_A_POINTER -g -fcheck=all";
+    built_by_shell("check.f90 littered.F90", MPIFORT, flags)("").assert_passed();
+}
+
+#[test]
 fn a_pointer_to_such_an_array_is_right_or_refused() {
     let run = built_by_shell("check.f90 aliased.f90", MPIFORT, "-O0")("");
     if !run.status.success() {
