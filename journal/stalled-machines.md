@@ -68,6 +68,8 @@ These follow from the rules, and have not all been run.
 
 ## What is left
 
+Items 3 and 4 have [since been built](calm-paths.md).
+
 Items 1, 2 and 5 have since [been done](six-seconds.md).
 
 1. **A heartbeat's age includes its way across the job.** A node that runs on through a cut of 6 s, among 128 busy nodes, held a heartbeat that was 1.1 s old when the cut began. It blames that node 0.1 s after the heal. A paused node has a grace, and a deaf one has none. `a_rack_of_a_busy_job_outlives_a_cut_of_six_seconds` is expected to fail. A returning heartbeat could also be pushed as news is.
