@@ -64,7 +64,7 @@
 - [six-seconds](six-seconds.md): a large job outlives a stall of 6 s, since the end of a silence is pushed. [changed-tests-agent](changed-tests-agent.md) lists what that changed.
 - [routine-runs](routine-runs.md): what a healthy job's agent and heartbeats cost, and what was taken off.
 - [stalled-machines](stalled-machines.md): a stall counts against a link only while its node is heard. [changed-tests-calm](changed-tests-calm.md) lists what that changed.
-- [calm-paths](calm-paths.md): a busy port, slow answers or waits for a core explain a stall, and repairs have one budget.
+- [calm-paths](calm-paths.md): a busy port, slow answers or waits for a core explain a stall, and repairs have one budget. [changed-tests-channels](changed-tests-channels.md) lists what that changed.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
