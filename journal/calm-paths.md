@@ -31,7 +31,8 @@ Each of these tests was expected to fail. They began to pass in this order.
 |---|---|
 | Twelve round trips | Round trips of 1.2 s with a tenth lost; of 3 s in a crowd; of 4 s alone; a lone flow that is lost behind a queue of 3 s |
 | One time for each port, and no scores | Thirty flows at 170 kbit/s; blocked ports on a route that has become longer; a size limit beside neighbours that lose 2% |
-| Those two, not told apart | A transpose beside a node that takes 375 packets a second; a port whose queue of 4 s overflows |
+| Those two, and the signs of a busy port | A seed in which over 100 ranks call on a slow node |
+| The first two, not told apart | A transpose beside a node that takes 375 packets a second; a port whose queue of 4 s overflows |
 | No excuse for waits under a second | A slow link that passes only handshakes |
 | A search on a detour waits only for a port that is busy now | Two relays that stop in turn, with round trips of 0.4 s |
 | A tick reads its connection before it takes the peer for paused, and counts no time from before the bytes arrived | Damage between waits for a core, on an old channel and on a new one |
@@ -45,6 +46,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"A standby that opens first has worked."** On a link that drops large packets every one does. Only an acknowledgement pays back, and a repaired connection asks for one at once.
 - **"Standbys first."** Fifty stalled channels of one process then spent the whole budget, and the search that would have served them all never began.
 - **"Only large packets show a busy port."** Behind a queue of 20 s, the ends of frames were all that arrived for over 7.5 s.
+- **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -57,7 +59,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
 - A size limit on a link whose round trips take over 625 ms is reported twelve round trips later. It was in time, and a healthy link of that kind was often reported too.
-- A dead flow on a busy port is replaced after 4 s, and goes round after 5 s of calm.
+- A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.
 

@@ -198,13 +198,13 @@ impl<S> Channel<S> {
         }
         let is_new =
             open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
+        let is_full =
+            if advice.is_detour() { cx.has_busy_port(self.route.peer) } else { watchdog.was_queued };
         let delay = match () {
             // Only TCP's flows can be seen to move on a full link.
             () if cx.link.has_rdma() && !advice.is_detour() => HURRY_AFTER,
             // A detour would share the full port, so it is a last resort.
-            () if self.is_crowded(cx) && (!advice.is_detour() || cx.has_busy_port(self.route.peer)) => {
-                LINK_TIMEOUT - HURRY_AFTER
-            }
+            () if is_full && !watchdog.is_damaged() => watchdog.excused + LINK_TIMEOUT - HURRY_AFTER,
             () if advice.is_detour() => STANDBY_DELAY,
             () => HURRY_AFTER,
         };

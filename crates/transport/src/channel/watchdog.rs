@@ -141,7 +141,7 @@ pub(super) struct Watchdog {
     /// Connections that were replaced because the link was full, or by the peer.
     replacements: u32,
     /// How much has been taken off `stall` because its path was not [calm](super::calm), since the last progress.
-    excused: Duration,
+    pub excused: Duration,
     /// How long this process has waited for a core since then, and whether one wait was as long as a suspension.
     absence: Duration,
     was_suspended: bool,
@@ -222,10 +222,9 @@ impl Watchdog {
 
     /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
-        // A node that has woken has answered a standby by now, unless the link was broken all along.
-        let silence = if self.stall >= DEAR_STANDBY_DELAY { self.explained.time } else { Duration::ZERO };
-        // No queue explains damage, so a slow link only puts off its report.
-        let excused = self.excused * self.is_damaged().into();
+        // A node that has woken, or a port that has room again, has answered a standby by now. No queue explains damage.
+        let silence = self.explained.time * (self.stall >= DEAR_STANDBY_DELAY).into();
+        let excused = self.excused * (self.stall >= STANDBY_DELAY + TICK || self.is_damaged()).into();
         (self.stall + silence + excused + self.held_back >= delay || self.is_short_of_time())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
@@ -432,7 +431,7 @@ impl Watchdog {
         }
         let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER
             || self.is_short_of_time();
-        if self.is_excused() && !is_hurried {
+        if self.is_excused() && self.stall < STANDBY_DELAY {
             // Until the path is calm there is one try at a time, which the kernel repeats ever more slowly.
             return !has_connect && quiet >= CROWDED_TIMEOUT;
         }

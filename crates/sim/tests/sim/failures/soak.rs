@@ -345,10 +345,9 @@ fn finalizing_may_wait_for_the_last_rank() {
     }
 }
 
-/// A known issue: see journal/simulated-channels.md. Once it is mended, expect no panic.
+/// See journal/simulated-channels.md.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "was left out of an agreement")]
 fn a_slow_node_is_not_left_out_while_many_ranks_connect_to_it() {
     all_pass(faults::FIRST_WITH_WEATHER + 2050, 1);
 }
