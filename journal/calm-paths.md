@@ -55,6 +55,8 @@ Each of these tests was expected to fail. They began to pass in this order.
 | A connection that is replaced meanwhile does not lengthen the next one's probation | 1 |
 | Both | 0 |
 
+A later change to the search brought an alarm back, so "when the stall began" became "up to 7.5 s before". Of twelve rates, two still have one: a flow that is starved from its first packet has seen nothing. `nor_are_they_at_any_rate` is expected to fail. The old rules were not run at those rates.
+
 ## What it costs
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.

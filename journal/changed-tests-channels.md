@@ -26,6 +26,8 @@ The world's `has_pacing` went with them. No other test's seeds, workload or limi
 - `a_full_link_excuses_a_stall_only_for_so_long` takes its limit from `LONGEST_EXCUSE`, which is now 80 s. It was 20 s, and a deep queue had 60 s more of its own. Starved flows no longer get room, so they must outwait the others.
 - `nor_is_the_slowest_on_which_shorter_waits_are_not_excused` is now `nor_is_one_whose_round_trip_takes_100_ms`. It had that figure from a constant.
 
-## One more known issue
+## Two more known issues
+
+`nor_are_they_at_any_rate` is new, and runs the test before it at other rates.
 
 `a_size_limit_is_reported_in_time_if_round_trips_take_a_second` is new, and expected to fail. No test had held that, but it was so. It looks like `nor_is_one_whose_round_trip_takes_over_a_second`, which was a false alarm and now passes.

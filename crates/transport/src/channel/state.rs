@@ -395,9 +395,9 @@ impl<S> Channel<S> {
         let is_first_record = has_heard && !open.has_heard;
         if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
-            // A port that was busy when the stall began is so for as long as frames stream in, even if no queue can be timed.
+            // A port that was busy shortly before the stall is so for as long as frames stream in, even if no queue can be timed.
             let (port, now) = (cx.port(self.route.peer), cx.clock.now());
-            let was_busy = self.watchdog.was_queued || port.calm(now) < self.watchdog.waited() + FLOW_MEMORY;
+            let was_busy = self.watchdog.was_queued || port.calm(now) < self.watchdog.waited() + LINK_TIMEOUT;
             if was_busy && self.watchdog.peer_has_inflow {
                 port.note_busy(now.saturating_sub(FLOW_MEMORY));
             }

@@ -423,19 +423,30 @@ fn a_fault_that_spares_other_flows_is_reported_in_time_behind_a_deep_queue() {
     assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
 }
 
-#[test]
-fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_link() {
-    for seed in 0..12 {
-        let mut job = crowd(false, 0, seed);
-        let (packet_time, queue) = (Duration::from_micros(800), Some(Duration::from_micros(100)));
-        job.world().weather = Weather { packet_time, queue, ..NARROW };
-        for sender in 1..=SENDERS {
-            (0..25).for_each(|_| job.send(sender, 0, 20_000));
-        }
-        job.deliver_within(2 * MINUTE);
+/// The port takes a packet in `packet_us`.
+fn starve_with_no_queue(packet_us: u64, seed: u64) {
+    let mut job = crowd(false, 0, seed);
+    let (packet_time, queue) = (Duration::from_micros(packet_us), Some(Duration::from_micros(100)));
+    job.world().weather = Weather { packet_time, queue, ..NARROW };
+    for sender in 1..=SENDERS {
+        (0..25).for_each(|_| job.send(sender, 0, 20_000));
     }
+    job.deliver_within(2 * MINUTE);
 }
 
+#[test]
+fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_link() {
+    (0..12).for_each(|seed| starve_with_no_queue(800, seed));
+}
+
+/// A known issue: a flow that gets nothing through from its first packet on has seen no sign of a busy port.
+#[test]
+#[should_panic(expected = "Report {")]
+fn nor_are_they_at_any_rate() {
+    (0..12).rev().for_each(|seed| starve_with_no_queue(800 + 7 * seed, seed));
+}
+
+/// The link has 170 kbit/s, which is a packet for each flow every two seconds, and a queue of seven packets.
 #[test]
 fn thirty_flows_on_a_very_slow_link_are_no_broken_link() {
     const SENDERS: usize = 30;
