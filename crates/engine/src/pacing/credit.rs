@@ -45,9 +45,9 @@ impl Credit {
 
     /// By how many halves the window exceeds the narrowest. It is wider for a stream that `is_alone` on the link.
     pub fn widening(&self, machine: &Machine, is_alone: bool) -> usize {
-        let halves =
-            self.window_ns.map_or(0, |window_ns| 2 * machine.credit_ns() / window_ns.max(1) as usize);
-        halves.max(2) * if is_alone { LONE_CREDIT_TIMES } else { 1 } - 2
+        let least_halves = 2 * if is_alone { LONE_CREDIT_TIMES } else { 1 };
+        let halves = |window_ns: u64| least_halves * machine.credit_ns() / window_ns.max(1) as usize;
+        self.window_ns.map_or(0, halves).max(least_halves) - 2
     }
 }
 
