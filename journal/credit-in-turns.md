@@ -35,7 +35,7 @@ From 16 ranks to a core, an all-to-all's slabs and window do not depend on what 
 3. **The window is the receiver's own.** A plan offers nine, from 4 slabs to 64. Each leader [times the stream](../crates/engine/src/pacing/credit.rs), and takes what passes in 0.3 ms for each rank on a core, and two hops. With no step beside it, it takes twice that.
 4. **Peers are taken in a scattered order.** See below.
 
-`MPI_Alltoallv`'s stream has the slabs and the window, but no batches. Nothing changes with fewer ranks to a core.
+`MPI_Alltoallv`'s stream has the slabs and the window, but no batches, and only on links under 8 Gbit/s. On loopback at 32x16 they cost it 510 to 600 ms for 240 to 360 (on a busy machine). Nothing changes with fewer ranks to a core.
 
 ## What each part gains
 

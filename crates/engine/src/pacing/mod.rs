@@ -299,8 +299,7 @@ impl Pacing {
         is_timed: bool,
         may_fill_link: bool,
     ) -> bool {
-        // Shared cores cannot fill a fast link, so a stream that is alone there leaves no queue.
-        match is_timed && !(may_fill_link && machine.has_fast_link()) {
+        match is_timed {
             true => widening >= self.credit.widening(machine, may_fill_link),
             false => widening >= self.widening && !may_fill_link,
         }

@@ -120,7 +120,8 @@ impl Shape {
         let (slab_bytes, window_bytes) =
             (machine.slab_bytes().min(PACKED_SLAB_BYTES), machine.window_bytes());
         let head_bytes = (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes);
-        let is_queueing = flow == Flow::AllToAll && machine.has_core_queues();
+        // Ranks wake for each of these slabs. Where the cores are the limit, a timed window would only make them wake more often.
+        let is_queueing = flow == Flow::AllToAll && machine.has_core_queues() && !machine.has_fast_link();
         let writers = if is_queueing { machine.queued_leaders(locals, 1) } else { machine.writers() };
         let slab_bytes = if is_queueing { Machine::queued_slab_bytes(locals) } else { slab_bytes };
         let window_bytes = if is_queueing { QUEUED_WINDOW_SLABS * slab_bytes } else { window_bytes };

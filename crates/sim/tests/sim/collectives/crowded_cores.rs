@@ -50,11 +50,12 @@ fn two_full_nodes_trade_four_slabs_and_their_grants() {
     }
 }
 
-/// The time of the second of two calls among three nodes of eight, over the least that their links allow. Credit takes 24 ms
-/// to come back, in which a link carries four of the narrowest windows.
-fn slowdown(machine: Machine, call: impl Fn(usize) -> Call) -> f64 {
+/// The time of the second of two calls among three nodes of eight, over the least that their links allow. A link carries the
+/// narrowest window in 6 ms, and `latency_ms` stands for the wait for a core.
+fn slowdown(machine: Machine, latency_ms: u64, call: impl Fn(usize) -> Call) -> f64 {
     let mut setup = Setup { machine, ..Setup::new(&Layout::block(&[8; 3]), 1) };
-    (setup.hardware.latency, setup.hardware.link_bytes_per_second) = (Duration::from_millis(12), 32e6);
+    (setup.hardware.latency, setup.hardware.link_bytes_per_second) =
+        (Duration::from_millis(latency_ms), 32e6);
     let longest = Cell::new(Duration::ZERO);
     let program = async |caller: Caller| {
         let (world, input) = (caller.world().await, vec![1; 24 * BLOCK_BYTES]);
@@ -73,7 +74,7 @@ const BLOCK_BYTES: usize = 200_000;
 #[test]
 fn the_window_grows_until_the_link_is_full() {
     for machine in readings() {
-        let times = slowdown(machine, |_| Call::new(Collective::Alltoall, BLOCK_BYTES));
+        let times = slowdown(machine, 16, |_| Call::new(Collective::Alltoall, BLOCK_BYTES));
         assert!(times < 1.3, "{times:.2} times the link's time on {machine:?}");
     }
 }
@@ -81,6 +82,7 @@ fn the_window_grows_until_the_link_is_full() {
 #[test]
 fn the_window_of_an_alltoallv_s_stream_grows_too() {
     let traffic = Traffic::new(Flow::AllToAll, 24, |_, _| BLOCK_BYTES);
-    let times = slowdown(readings()[0], |rank| traffic.call(rank));
+    // Its credit makes two hops, since its slabs are not each other's grants.
+    let times = slowdown(readings()[0], 8, |rank| traffic.call(rank));
     assert!(times < 1.3, "{times:.2} times the link's time");
 }
