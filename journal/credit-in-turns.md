@@ -77,10 +77,17 @@ Now each target is 0.618 of the ring from the last. A fluid model of 64 hosts, o
 
 When every host also stalls for 250 ms every 20 s, the model takes 1.7 to 3.6 times in either order. A late slab holds up its leader's later ones, and so reaches every node within a few windows.
 
+Another set of 64 machines then ran the scattered order, with the narrower window and 6 MiB a rank. Bare TCP had a third of the first set's rate there, and needed 40.6 s.
+The first transpose, which opens the connections, took 58.4 s, and the second 33.2. A leg took 50.6 s, with steps of 837 ms against 376 alone.
+That is one run, and **the old order was not run on that set,** so the order's own gain is only simulated. TCP sent 66,000 to 157,000 segments again in each phase.
+
 ## What failed
 
 - **Timing alone.** The first version had a least window of 0.7 MiB, and let credit take 48 or 96 ms. Beside steps it took 115 ms whatever the window, since the slowest machine's cores were full, and the window stayed at its least.
   A step there takes its own time and 3.6 windows of that machine's work. Both grow with the machine's slowness, so one window in bytes suits all such machines. The timing only widens it, for links and cores that are quicker.
 - **A wide window for a transpose that is alone.** 6 MiB a node was a quarter slower than 3. We suppose that the tunnel drops packets.
+- **No window for a lone transpose on a link read as fast.** If the reading is wrong, it took up to 1.5 times the link's time (simulated).
 - **Bands,** whose slabs need no grants: 10.7 s, against 9.0 to 11.8.
 - **Replacing the rules of [pacing](pacing.md).** They never ran on shared cores, and were left as they are for ranks that have a core each.
+
+With the narrowest window's multiple rounded before it was doubled, a lone stream could stay at its least window. A simulated test found that, after the runs above.
