@@ -21,6 +21,9 @@ A caller [sleeps by itself](../crates/shoal/src/progress/sleep.rs), on all that 
 **Not holding the lock** costs nothing, and a signal handler can still call `MPI_Abort` or `exit` during a long wait.
 **The alarm stays set** beyond each sleep. Stopping it would have been simpler, but then a handler that does not return would leave nobody to drive the engine.
 
+**A lost wake-up would hide behind the next timer.** So a trial build had those 30 s late, and slept at every fruitless pass. On 1x5 and 2x2 it ran the tests of threads and the random mixes three times each, and then 52,000 allreduces
+and 34,000 halo exchanges on 1x8 and 3x3, whose slowest step took 13 ms. None stalled.
+
 ## Measured
 
 16 machines of 8 cores with 8,192 ranks, default settings, draft builds, one run each. The sets of machines differ, and each had one that lost a third of its time to its host. Steps wait for that one.
