@@ -625,9 +625,7 @@ fn nor_does_a_short_pause_beside_a_deep_queue() {
     }
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn nor_if_that_queue_overflows() {
     pause_beside_a_queue(
         Hardware::default(),

@@ -1,4 +1,4 @@
-/* A common slip: one array gets its first values, which are not all alike, after its protect, and not before. Rank 1 crashes once, in step 25. */
+/* A common slip: a single integer gets its first value, which is not zero, after its protect, and not before. Rank 1 crashes once, in step 25. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -12,12 +12,11 @@ static int model(void *unused) {
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
     MPIX_Checkpoint_protect("floods", &floods, 1, MPI_INT);
     MPIX_Checkpoint_protect("gauge", gauge, 1000, MPI_DOUBLE);
-    for (int i = 1; i <= 60 && atoi(getenv("CONTROL")) != 1; i++) gauge[i] = -i;
+    if (step == 0 || atoi(getenv("CONTROL")) != 1) floods = 10;
     while (step < 60) {
         double inflow = 1;
-        step++;
         MPI_Allreduce(MPI_IN_PLACE, &inflow, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-        gauge[step] = inflow;
+        gauge[++step] = inflow;
         floods += step == 5;
         if (step == 25 && rank == 1 && access("late", F_OK)) fclose(fopen("late", "w")), raise(SIGKILL);
         if (step % 10 == 0) MPIX_Checkpoint_commit();
