@@ -4,13 +4,13 @@
 
 **The limit.** A start is two of a plain job, for the keepers and for the models: about 6 s. A restart is 7.5 s to notice, 3.5 for the lease, and one plain start: 14 s.
 
-**Where the time went.** A traced build printed each collective of rank 0's keeper and model. No one of them was long, but there were 49 before the first step, and about 75 in a restart.
+**Where the time went.** A traced build printed each collective of rank 0's keeper and model. No one of them was long, but there were over 40 before the first step, and over 70 in a restart.
 On 16 real machines each took 0.2 to 0.8 s, where the same call in a loop takes 0.03, and the cores were 70% busy. Waiters polled, which [is mended elsewhere](one-sleeper.md). And a call of a new size first has every rank choose its plan.
 
 | Change | By itself |
 |---|---|
-| [An election](../crates/keeper/src/election.rs) gives all ranks one rank's value in one allreduce, where it took up to four collectives. Counts ride along, and barriers that guard nothing are left out | 24 collectives for 49 in a start, and 45 for about 75 in a restart (counted) |
-| One keeper of each node trades the environments for its neighbours | 5 new peers for each node, and not for each keeper. At 512x64 that is 2,560 pairs for 163,840 (calculated) |
+| [An election](../crates/keeper/src/election.rs) gives all ranks one rank's value in one allreduce, where it took up to four collectives. Counts ride along, and barriers that guard nothing are left out | 24 collectives for 43 in a start, and 45 for 72 in a restart (counted on 3x2) |
+| One keeper of each node trades the environments for its neighbours | On 32x4, a variable that differs adds under 70 sockets, where it added 1,424 (counted). At 512x64 it is 2,560 connections for 163,840 (calculated) |
 | All small reductions have the election's size, and so its plan | Nine choices fewer in a restart. On 16 machines a call of a new size took 0.10 to 0.17 s, and a repeated one 0.02 to 0.05 |
 | A rank's node by division, and flat doubling's cost from only the nodes that can matter | Their searches were 10% of the busy time of a start on 16 machines |
 | A rebuilt group is sorted by its runs, and not by its ranks | Lookups of that kind were 3% of the busy time on 64 machines, and the sort is the likeliest caller. Not timed alone |
@@ -21,10 +21,10 @@ All **measured** on real machines of 8 cores with `--layout 8x64`, one run each,
 
 | `outlive`, in seconds | To the first step | A commit | From a freeze to a step |
 |---|--:|--:|--:|
-| 16 machines, before | 12.6 | 4.2 | 23.9 |
+| 16 machines, ddb33aa3 | 12.6 | 4.2 | 23.9 |
 | With elections alone, on a worse set | 14.9 | 3.9 | Over 32 |
 | With that, the division, and waiters that sleep | 9.1 | 2.4 | 20.5 |
-| 64 machines, [before](full-size-restart.md) | 50 | 6.3 | 49.7 |
+| 64 machines, [71ee9c5e](full-size-restart.md) | 50 | 6.3 | 49.7 |
 | With all but one size, the doubling's cost and the sort | **11.7** | 2.4 | 27.8 |
 
 ## What failed, or was left
@@ -39,6 +39,6 @@ All **measured** on real machines of 8 cores with `--layout 8x64`, one run each,
 
 ## Had the mends of files and inputs made recovery slower?
 
-Not that could be measured. Eight crashes in a row among 96 ranks on 8 cores took 6.9, 10.5 and 8.5 s at ddb33aa3, and 7.7, 7.1 and 9.7 s with those mends (release builds, in turn).
-Half an hour earlier, with other work on the machine, ddb33aa3 itself took 22 s. A recovery takes no longer for the 24th time than for the first.
+By a fifth at most, and perhaps not at all: no release build of just that state was timed. Eight crashes in a row among 96 ranks on 8 cores took 22.0 s at ddb33aa3, and 25.7 s in a draft build with those mends (once each).
+The machine's load matters far more. Twenty minutes later ddb33aa3 took 6.9 to 10.5 s in six runs, and a draft with most of the changes above 7.6 to 9.3 s in three. A recovery takes no longer for the 24th time than for the first.
 So a trial that needs 56 recoveries in 105 s is staged or not by the machine's load: each takes 0.2 s of waiting for other kills, and 4 to 13 core-seconds.

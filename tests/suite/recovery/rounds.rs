@@ -68,6 +68,6 @@ fn a_variable_that_differs_by_rank_costs_connections_for_each_node_and_not_for_e
         resting(&job, "begun", nodes * locals).iter().map(|it| descriptors(it[1], "socket:").len()).sum()
     };
     let (alike, differing) = (sockets(""), sockets("TILE=$PMI_RANK"));
-    // A node trades with two others in each of five rounds.
-    assert!(differing <= alike + 10 * nodes, "{differing} sockets for {alike}");
+    // A node trades with two others in each of five rounds. As many again are allowed, since two launches differ by some dozens.
+    assert!(differing <= alike + 20 * nodes, "{differing} sockets for {alike}");
 }
