@@ -57,5 +57,5 @@ On 512 nodes with blocks of 1,000 bytes, stalls of 6 s of a node, a rack and all
 - All pairs of 512 nodes, and nodes of 64 ranks, have not been simulated with a stall. Nothing here has run on real machines with a stall.
 - A stall is still added to a link's stall before it, if nothing at all crossed that link meanwhile.
 - `also_among_twenty_nodes`, the late errors behind a pause, and the known issues of too few cores are unchanged.
-- Ranks with few files stay stalled for seconds after an outage, and a second one can then end the job with a broken link. That is in the channels.
+- Ranks with few files stay stalled for seconds after an outage, and [a second one](../tests/known/second_outage_with_few_files) then ends the job with a broken link, in 5 runs of 5 on very busy cores. That is in the channels.
 - Each of 3,000 shrinks still visits every communicator and request. That holds up the rank and not its heartbeat, so it does not explain ranks that were once left out.

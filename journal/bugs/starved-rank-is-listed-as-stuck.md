@@ -11,3 +11,5 @@ Found by a model that wrote none of the code.
 **Test.** `a_ranks_wait_is_added_to_a_stall_only_if_nothing_else_crosses_its_link` in [stalls.rs](../../crates/agent/src/tests/stalls.rs).
 
 **Cost.** If one rank's port is blocked while others cross the link, and its node is then lost, the error counts from the loss.
+
+**What is left.** The same job now [ends with a broken link](../../tests/known/second_outage_with_few_files) instead.
