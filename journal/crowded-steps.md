@@ -54,12 +54,21 @@ We first sent the frames of collectives that way too. With 2% of packets lost, a
 | There, slices of 20 ms | 130 | 0.84 |
 | There, `SCHED_BATCH` for all but leaders, which have short slices | 130 | 0.84 |
 
-Binding loses because the tunnel and the host take unequal shares of the cores. So the library leaves its caller's scheduling alone.
+Beside a transpose of 1.5 MiB, on a third set, a step took 312 and 337 ms. With slices of 100 us it took 324 if leaders had them, 372 if the ranks that carry slabs had, and 457 if both had, and the leg was no shorter (one run each).
+A rank that preempts sleeps more often, and each sleep is work for the slowest machine.
+
+Binding probably loses because the tunnel and the host take unequal shares of the cores. So the library leaves its caller's scheduling alone.
 
 Half of a rank's overhead is in the library, spread evenly over 300 functions on 250 pages. Linking those next to each other took a rank from 0.33 ms to 0.37 (emulated; release builds that ran side by side on the same cores).
 Running without address randomization gained nothing either.
 
+## What stands in the way
+
+With the window and the sleeps mended too, a step took 52 ms on a quiet set, and a rank 0.59 ms, so **the aim for a rank is missed** in drafts. A release needed an eighth less (emulated).
+On the third set a step took 186 ms, of which the mean machine needed 83 and the slowest 172. On 64 machines it took 100 ms, and the same tenth of the machines was last in every step.
+**So the aim of 60 ms holds only where no machine is starved by its host.** A rank cannot be moved off such a machine within a step.
+
 ## The cost
 
-- From 16 ranks to a core, the first message that a process loses waits for the kernel's 200 ms.
+- From 16 ranks to a core, the first message that a process loses waits for the kernel's 200 ms. Halos with no computing between them lose their datagrams too, which was not timed by itself.
 - A communicator that has only one or two nodes of each such host still takes its nodes to be neighbours, and its small calls may cross the network three times for once. Machines with one node each are not affected.
