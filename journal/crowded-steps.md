@@ -65,7 +65,7 @@ Running without address randomization gained nothing either.
 ## What stands in the way
 
 With the window and the sleeps mended too, a step took 52 ms on a quiet set, and a rank 0.59 ms, so **the aim for a rank is missed** in drafts. A release needed an eighth less (emulated).
-On the third set a step took 186 ms, of which the mean machine needed 83 and the slowest 172. On 64 machines it took 100 ms, and the same tenth of the machines was last in every step.
+On the third set a step took 186 ms, of which the mean machine needed 83 and the slowest 172. On 64 machines it took 100 ms, and the same tenth of the machines was last in every step. Another 64 took 376 ms, over five steps.
 **So the aim of 60 ms holds only where no machine is starved by its host.** A rank cannot be moved off such a machine within a step.
 
 ## The cost
