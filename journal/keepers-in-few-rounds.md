@@ -17,7 +17,7 @@ On 16 real machines each took 0.2 to 0.8 s, where the same call in a loop takes 
 | No second vote after the loss of a keeper | That vote took 0.5 s on 16 machines |
 | A process reads its ancestors once for each question | 250 reads of `/proc` for each rank become about 70 (counted before, calculated after) |
 
-All **measured** on real machines of 8 cores with `--layout 8x64`, one run each, on different sets of machines. The later rows are draft builds.
+All **measured** on real machines of 8 cores with `--layout 8x64`, one run each, on different sets of machines. All but the two rows that name a commit are draft builds.
 
 | `outlive`, in seconds | To the first step | A commit | From a freeze to a step |
 |---|--:|--:|--:|
@@ -26,6 +26,10 @@ All **measured** on real machines of 8 cores with `--layout 8x64`, one run each,
 | With that, the division, and waiters that sleep | 9.1 | 2.4 | 20.5 |
 | 64 machines, [71ee9c5e](full-size-restart.md) | 50 | 6.3 | 49.7 |
 | With all but one size, the doubling's cost and the sort | **11.7** | 2.4 | 27.8 |
+| With all, on 64 far slower machines | 20.0 | 3.3 | 45.7; the median rank 42.0 |
+
+**The start met its aim on one set of two, and the restart on neither.** The last two rows cannot be compared, so the last three changes have no measured gain. On the second set a plain job took 10.2 s to start, and on the first 3.4.
+During its restart the hosts took 40% of two machines' cores, and the median machine was idle for 73% of the time. Every collective waits for the slowest machine, and a restart still has 46.
 
 ## What failed, or was left
 
