@@ -15,7 +15,7 @@ All figures here are simulated, unless they say otherwise.
 | Nothing | | `YIELD`, `wants_room` and `limit_rate` |
 | [timers.rs](../crates/transport/src/channel/timers.rs) | A channel with nothing unacknowledged is dormant. No alarm is set while all are, and somebody watches for frames | A visit to every channel, every 200 or 600 ms |
 
-A port is seen to be busy when a stalled flow delivers, with two of three signs: a queue, large packets, and a long wait. It is too when a connect meets a queue while either end moves large frames, or overtakes one that was lost.
+A port is seen to be busy when a stalled flow delivers, with two of three signs: a queue, large packets, and a long wait. It is too when a connect opens, with two of these: a queue, a slow answer, and load or a lost connect.
 
 **No probe was built.** The plan was a small probe in the data's class. A standby already is one, and so is each neighbour's flow. A probe that is answered promptly would also not have shown calm: a queue that counts bytes passes small packets at once, and drops large ones.
 
@@ -47,6 +47,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"Standbys first."** Fifty stalled channels of one process then spent the whole budget, and the search that would have served them all never began.
 - **"Only large packets show a busy port."** Behind a queue of 20 s, the ends of frames were all that arrived for over 7.5 s.
 - **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
+- **"Twelve round trips are enough for any slow answer."** Beside a node whose queue of 670 ms overflows they were in one run, and not in the next. A slow answer through a queue now shows a busy port.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -60,7 +61,7 @@ A later change to the search brought an alarm back, so "when the stall began" be
 ## What it costs
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
-- A size limit on a link whose round trips take over 625 ms is reported twelve round trips later. It was in time, and a healthy link of that kind was often reported too.
+- A size limit on a link whose round trips take over 625 ms is reported twelve round trips later, or 80 s later if the link was once quicker or is in use. It was in time, and a healthy link of that kind was often reported too.
 - A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.

@@ -105,6 +105,10 @@ pub(super) struct Channel<S> {
     signed_at: Option<Duration>,
 }
 
+fn has_two(signs: [bool; 3]) -> bool {
+    signs.into_iter().filter(|&sign| sign).count() >= 2
+}
+
 impl<S> Channel<S> {
     pub fn new(route: Route, [sent, received, own_generation, peer_generation]: Summary) -> Self {
         Self {
@@ -485,8 +489,7 @@ impl<S> Channel<S> {
         }
         let (round_trip, now) = (cx.link.average_round_trip(&mut open.stream), cx.clock.now());
         let is_long = wait >= HURRY_AFTER || round_trip > Some(SLOW_ROUND_TRIP);
-        let signs = [cx.port(route.peer).time(round_trip), bytes >= BULK_BYTES, is_long];
-        if signs.into_iter().filter(|&sign| sign).count() >= 2 {
+        if has_two([cx.port(route.peer).time(round_trip), bytes >= BULK_BYTES, is_long]) {
             [cx.me, route.peer].into_iter().for_each(|end| cx.port(end).note_busy(now));
             // TCP passes, but the answer to a test or a check may come too late.
             cx.reach().note_pass(route.peer, now);
@@ -674,8 +677,8 @@ impl<S> Channel<S> {
         self.watch(cx);
     }
 
-    /// Returns the round trip of a connect that has just opened. A queue shows a busy port only if either end is moving large
-    /// frames, or it `has_overtaken` one that was lost. A route that has become longer looks the same otherwise.
+    /// Returns the round trip of a connect that has just opened. Any two of three signs show a busy port: a queue, a slow answer, and
+    /// load: earlier signs, large frames at either end, or a lost connect that this one `has_overtaken`.
     fn time_connect(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
@@ -687,9 +690,9 @@ impl<S> Channel<S> {
         let (port, round_trip) = (cx.port(self.route.peer), latest.unwrap_or_default());
         port.time(earlier);
         self.watchdog.was_queued = port.time(latest);
-        if self.watchdog.was_queued
-            && (has_overtaken || self.watchdog.peer_has_inflow || cx.has_busy_port(cx.me))
-        {
+        let was_busy = port.calm(cx.clock.now()) < LINK_TIMEOUT;
+        let is_loaded = was_busy || has_overtaken || self.watchdog.peer_has_inflow || cx.has_busy_port(cx.me);
+        if has_two([self.watchdog.was_queued, round_trip > SLOW_ROUND_TRIP, is_loaded]) {
             port.note_busy(cx.clock.now());
         }
         self.watchdog.note_answer(round_trip);

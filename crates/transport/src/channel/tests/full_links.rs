@@ -404,11 +404,10 @@ fn nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost() {
 #[test]
 #[should_panic(expected = "late")]
 fn a_size_limit_is_reported_in_time_if_round_trips_take_a_second() {
-    let mut job = Job::connected_pair(0);
-    job.world().weather = Weather { latency: ms(500), passes_bytes: Some(1400), ..Weather::FINE };
+    let mut job = Job::new(2, Weather { latency: ms(500), passes_bytes: Some(1400), ..Weather::FINE }, 0);
     job.send(0, 1, 6000);
     let is_in_time = job.run_until(ms(10_000), |job| !job.reports.is_empty());
-    assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "twelve round trips have not ended it");
+    assert!(job.run_until(ms(12_000), |job| !job.reports.is_empty()), "twelve round trips have not ended it");
     assert!(is_in_time, "the report is late");
 }
 
