@@ -31,8 +31,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 |---|---|
 | Twelve round trips | Round trips of 1.2 s with a tenth lost; of 3 s in a crowd; of 4 s alone; a lone flow that is lost behind a queue of 3 s |
 | One time for each port, and no scores | Thirty flows at 170 kbit/s; blocked ports on a route that has become longer; a size limit beside neighbours that lose 2% |
-| Those two, and the signs of a busy port | A seed in which over 100 ranks call on a slow node |
-| The first two, not told apart | A port whose queue of 4 s overflows |
+| Those two, not told apart | A port whose queue of 4 s overflows |
 | No excuse for waits under a second | A slow link that passes only handshakes |
 | A search on a detour waits only for a port that is busy now | Two relays that stop in turn, with round trips of 0.4 s |
 | A tick reads its connection before it takes the peer for paused, and counts no time from before the bytes arrived | Damage between waits for a core, on an old channel and on a new one |
@@ -48,6 +47,8 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"Only large packets show a busy port."** Behind a queue of 20 s, the ends of frames were all that arrived for over 7.5 s.
 - **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
 - **"Twelve round trips are enough for any slow answer."** Beside a node whose queue of 670 ms overflows they were in one run, and not in the next. A slow answer through a queue now shows a busy port, but that did not mend it: see below.
+- **"A kilobyte in a tick is load."** A tester showed that 8-byte steps come to that. Beside them, a route that became longer and dropped large packets took its detour after 78 s (real TCP). Now one read must bring that much.
+- **"On a busy port one try every 4 s will do."** With real TCP, 32 hosts and one port of 2 Mbit/s, three jobs of 36 had a false alarm after 120 to 137 s. After 20 s of excuses a channel now hurries and searches, within the budget.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -62,13 +63,13 @@ A later change to the search brought an alarm back, so "when the stall began" be
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
 - A size limit on a link whose round trips take over 625 ms is reported twelve round trips later, or 80 s later if the link was once quicker or is in use. It was in time, and a healthy link of that kind was often reported too.
-- A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room.
+- A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room, or for 20 s.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.
 
 ## What is left
 
-- `transposes_finish_beside_a_slow_node` passed with one early version, and fails with the last, after 8.9 s. It was not traced. By its time, some link had no answer at all. The swamped node would have to say so in its heartbeats.
+- `transposes_finish_beside_a_slow_node` passed with one early version, and fails with the last, after 8.9 s. It was not traced. By its time, some link had no answer at all. So does the seed in which many ranks call on such a node. The swamped node would have to say so in its heartbeats.
 - Among 40 nodes with queues of 3 to 5 s, damage is reported before its detour has passed the trial. With short queues that run has no false alarm now, but is too slow for its test.
 - Waits of over a second for a core still put off the report of a size limit. Three tries cannot tell that from a few losses.
 - Only the sender judges a port. The receiver knows better, and says only that frames stream in.

@@ -98,7 +98,7 @@ pub(super) struct Channel<S> {
     pub ack_age: Duration,
     /// What the next bare record is to say, besides its acknowledgement.
     due_flags: u32,
-    /// What it has read since the last tick.
+    /// The most that it has read at once since the last tick.
     inflow_bytes: usize,
     /// When the channel last made a signed connect, by the running time, unless it has retired a connection
     /// for that since.
@@ -338,7 +338,7 @@ impl<S> Channel<S> {
     #[inline]
     pub fn serve(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let read_bytes = self.receive(cx);
-        self.inflow_bytes += read_bytes;
+        self.inflow_bytes = self.inflow_bytes.max(read_bytes);
         if self.connection.as_ref().is_some_and(|open| open.datagrams.has_early()) {
             self.take_early_datagrams(cx);
         }
@@ -555,7 +555,8 @@ impl<S> Channel<S> {
             cx.reach().note_relayed(self.route.peer, cx.clock.now());
         }
         self.watchdog.note_failure(end == End::Damaged);
-        if self.connects.is_empty() && !(open.is_welcomed() && self.watchdog.is_first_failure()) {
+        // One failure calls for no pause.
+        if self.connects.is_empty() && !(open.is_welcomed() && self.watchdog.failures == 1) {
             self.wait = Wait::Pause;
         }
         cx.link.close(open.stream, Ending::Abort);

@@ -11,9 +11,10 @@ use super::calm::Explained;
 use super::limits::{
     BULK_BYTES, CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE,
     HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_CHANCE, LAST_RECONNECT_PAUSE, LEAST_CALM, LINK_TIMEOUT,
-    LONGEST_COUNTED_WAIT, LONGEST_EXCUSE, LONGEST_STALL, LONGEST_STANDBY_DELAY, LONGEST_TICK,
-    NODE_CONNECT_LIMIT_TIMEOUT, OWED_ROUND_TRIPS, PROBATION, PROBE_INTERVAL, REPLACEMENTS_PER_FAILURE,
-    REPORT_INTERVAL, SLOW_ROUND_TRIP, STANDBY_DELAY, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    LONGEST_COUNTED_WAIT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_STALL, LONGEST_STANDBY_DELAY,
+    LONGEST_TICK, NODE_CONNECT_LIMIT_TIMEOUT, OWED_ROUND_TRIPS, PROBATION, PROBE_INTERVAL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, STANDBY_DELAY, TICK, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use super::record::is_before;
 use crate::link::{Connect, Receipt};
@@ -136,7 +137,7 @@ pub(super) struct Watchdog {
     pub since_connect: Duration,
     since_report: Option<Duration>,
     /// Connections and connects that have failed or been replaced, and those of them that ended in damage.
-    failures: u32,
+    pub failures: u32,
     damages: u32,
     /// Connections that were replaced because the link was full, or by the peer.
     replacements: u32,
@@ -192,6 +193,11 @@ impl Watchdog {
         self.time_left() <= LAST_CHANCE
     }
 
+    /// Whether it is time for any repair: the report is near, or no queue is so deep that waiting will help.
+    fn is_pressed(&self) -> bool {
+        self.is_short_of_time() || self.excused >= LONGEST_ROUND_TRIP
+    }
+
     /// Takes the `silence` of the peer's node, after a tick of `step`. It explains neither damage nor a refusal.
     pub fn note_silence(&mut self, step: Duration, silence: Option<Duration>) {
         let silence = silence.filter(|_| !self.is_damaged() && !self.was_refused);
@@ -225,7 +231,7 @@ impl Watchdog {
         // A node that has woken, or a port that has room again, has answered a standby by now. No queue explains damage.
         let silence = self.explained.time * (self.stall >= DEAR_STANDBY_DELAY).into();
         let excused = self.excused * (self.stall >= STANDBY_DELAY + TICK || self.is_damaged()).into();
-        (self.stall + silence + excused + self.held_back >= delay || self.is_short_of_time())
+        (self.stall + silence + excused + self.held_back >= delay || self.is_pressed())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
@@ -332,11 +338,6 @@ impl Watchdog {
         self.failures > 0
     }
 
-    /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.
-    pub fn is_first_failure(&self) -> bool {
-        self.failures == 1
-    }
-
     /// The pause before the next connect.
     pub fn back_off(&mut self) -> Duration {
         let longest = if self.is_broken() { LONGEST_STANDBY_DELAY } else { LAST_RECONNECT_PAUSE };
@@ -429,9 +430,9 @@ impl Watchdog {
             // In case only its heartbeats are lost, in a job that has no timeouts.
             return quiet >= LINK_TIMEOUT;
         }
-        let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER
-            || self.is_short_of_time();
-        if self.is_excused() && self.stall < STANDBY_DELAY {
+        let is_hurried =
+            self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER || self.is_pressed();
+        if self.is_excused() && self.stall < STANDBY_DELAY && !self.is_pressed() {
             // Until the path is calm there is one try at a time, which the kernel repeats ever more slowly.
             return !has_connect && quiet >= CROWDED_TIMEOUT;
         }

@@ -1,6 +1,6 @@
 //! Links whose short queues overflow with the job's own packets, and faults beside them.
 
-use super::limits::{ACK_DELAY, LINK_TIMEOUT, LONGEST_EXCUSE};
+use super::limits::ACK_DELAY;
 use super::*;
 
 const SENDERS: usize = 60;
@@ -119,9 +119,9 @@ fn report_of_a_blocked_port(bytes: usize) -> Duration {
 }
 
 #[test]
-fn a_port_that_cannot_be_reached_is_reported_once_the_link_to_its_node_has_room() {
+fn a_port_that_cannot_be_reached_is_reported_in_time_on_a_link_with_room_and_in_the_end_on_a_full_one() {
     assert!(report_of_a_blocked_port(1000) <= ms(8000));
-    assert!(report_of_a_blocked_port(400_000) <= LONGEST_EXCUSE + ms(8000));
+    assert!(report_of_a_blocked_port(400_000) <= ms(88_000));
 }
 
 /// A known issue: a queue that counts packets can drop every connect of a healthy channel too.
@@ -151,7 +151,7 @@ fn a_full_link_excuses_a_stall_only_for_so_long() {
         let mut job = crowd(is_on_one_node, 800_000, 0);
         job.world().hosts[1].loses_full_packets = true;
         let is_reported = |job: &mut Job| job.reports.iter().any(|report| report.by == 1);
-        assert!(job.run_until(LONGEST_EXCUSE + LINK_TIMEOUT + ms(1000), is_reported));
+        assert!(job.run_until(ms(88_500), is_reported));
     }
 }
 
