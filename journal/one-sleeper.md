@@ -44,7 +44,8 @@ With that, and with a step's own changes to its plan and its packets, a step cos
 No function of the library has over 2% of that profile.
 
 On one machine, release builds, three runs in turn: with a core for each rank an allreduce on 1x6 took 0.88 to 1.08 us before and 0.90 to 1.02 after, and a halo 1.64 to 1.74 and 1.66 to 1.76.
-On 2x3 they took 9.6 to 9.9 and 9.5 to 10.3, and 11.7 to 13.2 and 13.6 to 14.1. In further runs the halo took 11.3 to 13.8 and 11.5 to 15.2. The host was too busy to time 2 to 32 ranks to a core: runs of one build differed a hundredfold.
+On 2x3 they took 9.6 to 9.9 and 9.5 to 10.3, and 11.7 to 13.2 and 13.6 to 14.1. In further runs the halo took 11.3 to 13.8 and 11.5 to 15.2. A halo inside a node takes 8,480 instructions, for 8,310.
+With 8 ranks to a core and a session each, an allreduce took 110 to 147 us before and 109 to 136 after, in five runs. In one session, runs of one build differed fourfold or more at 2 to 32 ranks to a core, so a loss of a fifth there would not have shown.
 
 ## What failed, and wrong guesses
 
