@@ -140,9 +140,8 @@ fn no_error_is_due_for_a_revocation_whose_rank_is_killed_inside_the_call() {
     all_pass(5_500_720_002_371, 1);
 }
 
-/// A known issue: see journal/bugs/detour-behind-a-pause.md. Once it is mended, expect no panic.
+/// See journal/bugs/detour-behind-a-pause.md.
 #[test]
-#[should_panic(expected = "the pause put off the detour")]
 fn data_takes_a_detour_in_time_though_its_sender_pauses() {
     assert!(detour_is_in_time(Duration::ZERO), "it is late even with no pause");
     assert!(detour_is_in_time(Duration::from_secs(7)), "the pause put off the detour");
@@ -346,10 +345,9 @@ fn finalizing_may_wait_for_the_last_rank() {
     }
 }
 
-/// A known issue: see journal/simulated-channels.md. Once it is mended, expect no panic.
+/// See journal/simulated-channels.md.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "was left out of an agreement")]
 fn a_slow_node_is_not_left_out_while_many_ranks_connect_to_it() {
     all_pass(faults::FIRST_WITH_WEATHER + 2050, 1);
 }
