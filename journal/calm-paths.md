@@ -15,7 +15,7 @@ All figures here are simulated, unless they say otherwise.
 | Nothing | | `YIELD`, `wants_room` and `limit_rate` |
 | [timers.rs](../crates/transport/src/channel/timers.rs) | A channel with nothing unacknowledged is dormant. No alarm is set while all are, and somebody watches for frames | A visit to every channel, every 200 or 600 ms |
 
-A port is seen to be busy when a stalled flow delivers, with two of three signs: a queue, large packets, and a long wait. It is too when a connect meets a queue while either end moves large frames, or overtakes one that was lost.
+A port is seen to be busy when a stalled flow delivers, with two of three signs: a queue, large packets, and a long wait. It is too when a connect opens, with two of these: a queue, a slow answer, and load or a lost connect.
 
 **No probe was built.** The plan was a small probe in the data's class. A standby already is one, and so is each neighbour's flow. A probe that is answered promptly would also not have shown calm: a queue that counts bytes passes small packets at once, and drops large ones.
 
@@ -32,7 +32,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 | Twelve round trips | Round trips of 1.2 s with a tenth lost; of 3 s in a crowd; of 4 s alone; a lone flow that is lost behind a queue of 3 s |
 | One time for each port, and no scores | Thirty flows at 170 kbit/s; blocked ports on a route that has become longer; a size limit beside neighbours that lose 2% |
 | Those two, and the signs of a busy port | A seed in which over 100 ranks call on a slow node |
-| The first two, not told apart | A transpose beside a node that takes 375 packets a second; a port whose queue of 4 s overflows |
+| The first two, not told apart | A port whose queue of 4 s overflows |
 | No excuse for waits under a second | A slow link that passes only handshakes |
 | A search on a detour waits only for a port that is busy now | Two relays that stop in turn, with round trips of 0.4 s |
 | A tick reads its connection before it takes the peer for paused, and counts no time from before the bytes arrived | Damage between waits for a core, on an old channel and on a new one |
@@ -47,6 +47,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"Standbys first."** Fifty stalled channels of one process then spent the whole budget, and the search that would have served them all never began.
 - **"Only large packets show a busy port."** Behind a queue of 20 s, the ends of frames were all that arrived for over 7.5 s.
 - **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
+- **"Twelve round trips are enough for any slow answer."** Beside a node whose queue of 670 ms overflows they were in one run, and not in the next. A slow answer through a queue now shows a busy port, but that did not mend it: see below.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -55,16 +56,19 @@ Each of these tests was expected to fail. They began to pass in this order.
 | A connection that is replaced meanwhile does not lengthen the next one's probation | 1 |
 | Both | 0 |
 
+A later change to the search brought an alarm back, so "when the stall began" became "up to 7.5 s before". Of twelve rates, two still have one: a flow that is starved from its first packet has seen nothing. `nor_are_they_at_any_rate` is expected to fail. The old rules were not run at those rates.
+
 ## What it costs
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
-- A size limit on a link whose round trips take over 625 ms is reported twelve round trips later. It was in time, and a healthy link of that kind was often reported too.
+- A size limit on a link whose round trips take over 625 ms is reported twelve round trips later, or 80 s later if the link was once quicker or is in use. It was in time, and a healthy link of that kind was often reported too.
 - A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.
 
 ## What is left
 
+- `transposes_finish_beside_a_slow_node` passed with one early version, and fails with the last, after 8.9 s. It was not traced. By its time, some link had no answer at all. The swamped node would have to say so in its heartbeats.
 - Among 40 nodes with queues of 3 to 5 s, damage is reported before its detour has passed the trial. With short queues that run has no false alarm now, but is too slow for its test.
 - Waits of over a second for a core still put off the report of a size limit. Three tries cannot tell that from a few losses.
 - Only the sender judges a port. The receiver knows better, and says only that frames stream in.
