@@ -10,3 +10,4 @@ See [the design](six-seconds.md). No limit, timing, workload or seed has changed
 | The agent's test drivers, and the engine's fuzz target | Read `view.bytes` | A view now also says whom it concerns |
 | The planted bug `ageless-heartbeats` | Its patch follows the code | It plants the same bug |
 | The oracle `nobody_hangs` | A stalled machine may keep the job's end from its idle spares, as any cut may | Only the new seeds have such faults |
+| `every_promise_holds_while_machines_stall`, which is new | Two of its 300 seeds have become tests of their own, expected to fail | They show open bugs, which [the design](six-seconds.md#seeded-stalls) describes. Nothing is eased for the other 298 |

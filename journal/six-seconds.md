@@ -37,6 +37,10 @@ A partition could be dated by one limit for the whole run: 7.2 s, or more while 
 
 Seeds from 10,000,000,000,000 stall one machine, a rack or all, for up to 6 s and up to five times. In half of them nothing else happens, and no error is allowed. Earlier seeds draw what they always did.
 The first 600 found that an idle spare whose machine stalls as the job ends misses the news, and stays until the outage deadline. Any cut does that, and the oracle allows it for both.
+Of the first 300 as they are drawn now, two fail, and **both bugs are open**. Another 485 passed.
+
+- **Seed 157.** A machine stalls inside `MPI_Finalize`. The others know that it is done, and exit. It wakes, hears nobody, and fails. That is [the known issue](../tests/known/finished_job_fails_in_finalize) of a cut there.
+- **Seed 284.** Node 0 stalls for 6 s. Node 1 stalls 54 ms after that ends, for 6 s, during a vote. Rank 0 is left out just after node 1 wakes. The likely cause, not traced: node 1 had yet to hear node 0 again, and its clock counts 1.5 s of its own pause, which makes 7.5.
 
 ## Numbers
 
