@@ -48,7 +48,9 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
 - **"Twelve round trips are enough for any slow answer."** Beside a node whose queue of 670 ms overflows they were in one run, and not in the next. A slow answer through a queue now shows a busy port, but that did not mend it: see below.
 - **"A kilobyte in a tick is load."** A tester showed that 8-byte steps come to that. Beside them, a route that became longer and dropped large packets took its detour after 78 s (real TCP). Now one read must bring that much.
-- **"On a busy port one try every 4 s will do."** With real TCP, 32 hosts and one port of 2 Mbit/s, three jobs of 36 had a false alarm after 120 to 137 s. After 20 s of excuses a channel now hurries and searches, within the budget.
+- **"A starved flow needs more tries."** With real TCP, 32 hosts and one port of 2 Mbit/s, jobs had a false alarm after 120 to 170 s. Hurrying after 20 s of excuses did not help. A trace showed the repairs to be the cause: a frame of 128 KiB needs half a minute there, and began again on a new connection or a detour every few seconds, until the 80 s were over.
+  Now a channel whose large packets trickle through a busy port takes no detour, and keeps its connection through 20 s of silence. In about half of all jobs the slow port does not bite, and they end in a second. Of the others, 8 of 8 had failed, with about 145 detours each. Now 4 of 4 end after 107 to 135 s, with under 10, where the link needs 64 s (measured, draft build).
+  The channels' own world does not show this, so no test in the suite holds it. `tests/known/transpose_on_a_slowed_link` stages it, and has not been run since.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -63,7 +65,7 @@ A later change to the search brought an alarm back, so "when the stall began" be
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
 - A size limit on a link whose round trips take over 625 ms is reported twelve round trips later, or 80 s later if the link was once quicker or is in use. It was in time, and a healthy link of that kind was often reported too.
-- A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room, or for 20 s.
+- A dead flow on a busy port is replaced after 4 s, or 20 s if its frame had begun to arrive, and nothing goes round a bad link until its port has room, or for 20 s.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.
 

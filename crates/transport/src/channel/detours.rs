@@ -18,8 +18,8 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_SKIP,
-    STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
+    CROWDED_TIMEOUT, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP,
+    LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -181,6 +181,7 @@ impl<S> Channel<S> {
         if matches!(self.wait, Wait::Room | Wait::Forwarded { .. })
             || cx.is_local(self.route.peer)
             || watchdog.explained.is_silent
+            || watchdog.is_trickling && self.is_crowded(cx) && watchdog.stall < CROWDED_TIMEOUT
         {
             return None;
         }
