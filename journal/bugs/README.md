@@ -57,6 +57,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The check excused differences that it had seen](check-excuses-what-it-has-seen.md)
 - [The check refuses a diagnostic, and a polled command](check-refuses-diagnostics-and-commands.md)
 - [The check refused three right models](check-refuses-right-models.md)
+- [The check refuses a plain halo if arrays have global indices](check_refuses_a_halo_with_global_indices.md)
 - [A disk with room for three checkpoints filled for good](checkpoint-disk-fills-for-good.md)
 - [A checkpoint reached the disk before the records that it followed](checkpoint-outlives-the-records-before-it.md)
 - [The checkpoint was removed though the launcher had lost the result](checkpoint_is_deleted_though_the_launcher_lost_the_result.md)
@@ -96,6 +97,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](component-without-interface-receives-nothing.md)
 - [A copy of `mpiexec` started nothing under Slurm](copied_mpiexec_fails_in_slurm.md)
 - [Coverage notes went to one misnamed file](coverage-notes-go-to-one-misnamed-file.md)
+- [A job that stops at its CPU limit counts as finished](cpu_limit_stop_counts_as_finished.md)
 - [A crash in the first set-up ended the job](crash-before-the-loop-ended-the-job.md)
 - [Ranks that crashed during a short cut were never confirmed dead](crash-in-a-short-cut-is-never-confirmed.md)
 - [Once the disk had failed, a crash inside a commit ended the job](crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
@@ -234,6 +236,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Global Arrays built only with `ENABLE_I8=OFF`](global-arrays-needs-narrow-integers.md)
 - [A grandchild died of SIGSEGV if its parent had changed user and closed its descriptors](grandchild_of_another_user_cannot_store.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](guesses-about-a-late-leader.md)
+- [One rank's halo excuses results that another's set-up has overwritten](halo_on_one_rank_excuses_anothers_overwritten_results.md)
 - [A crash in two threads could take 30 s to end the rank](halted-with-the-loaders-lock.md)
 - [A signal that the program handled killed all idle spares](handled-signal-killed-idle-spares.md)
 - [After a signal that the program outlived, a machine that lost its ranks failed](handled_signal_fails_a_machine_that_lost_its_ranks.md)
@@ -297,6 +300,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Agree, shrink and rebuild had no deadline](late-for-an-agreement.md)
 - [Inquiries left too late in a large job](late-inquiries.md)
 - [A late keeper repeated the set-up](late-keeper-repeats-the-set-up.md)
+- [A late protect leaves a barrier open, which meets the deadline](late_protect_meets_the_deadline_after_a_recovery.md)
+- [A mistyped resume still empties a series that is opened after the protects](mistyped_resume_empties_a_series_opened_after_the_protects.md)
+- [A recovery points `latest` back at the first snapshot](recovery_turns_a_symbolic_link_back.md)
+- [A recovery brings back a link that the steps have removed](removed_link_comes_back_after_a_recovery.md)
 - [A resilient job took 50 s to start](resilient-start-took-fifty-seconds.md)
 - [A repeated `_from_group` call succeeded for some members only, long after the fault](late-member-succeeded-alone.md)
 - [Links were probed too seldom in a large job](late-probes.md)
@@ -546,6 +553,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [SIGTERM and then SIGKILL lost the checkpoint](resume_deletes_a_killed_launchers_checkpoint.md)
 - [A backup that was put beside a later run was deleted](resume_deletes_a_restored_backup.md)
 - [A resumed job deleted the operator's copy of its checkpoint](resume_deletes_the_operators_copy.md)
+- [A resume refuses a Python script that skips to its place in standard input](resume_refuses_a_script_that_skips_to_its_place.md)
 - [A job that was asked to resume started afresh over an earlier one's work](resumed-job-starts-afresh-over-earlier-work.md)
 - [A resumed Python script took old lines of standard input for new ones](resumed-script-reads-its-input-again.md)
 - [A job that resumed could not open or change its history](resumed-set-up-cannot-use-its-history.md)
@@ -577,6 +585,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A search missed the last link of a node](search-misses-a-last-link.md)
 - [A search missed the few nodes between two racks](search-misses-the-way-round-two-racks.md)
 - [A second job deleted a running job's checkpoint while its rank 0 was dead](second-job-deletes-while-rank-0-is-dead.md)
+- [A job stopped through its second handler counts as finished](second_handler_hides_a_stop_signal.md)
 - [Under Hydra with `-disable-auto-cleanup`, a task's second MPI program hung](second_program_hangs_under_tolerant_hydra.md)
 - [Under `--respawn`, a script's second MPI program is refused](second_program_is_refused_under_respawn.md)
 - [After gfortran 12, a section of an array that `pack` had allocated was sent as its first element](section_of_a_packed_array_moves_one_element.md)
