@@ -643,6 +643,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under Slurm, a job that reached its timeout had status 0](slurm-timeout-had-status-0.md)
 - [Under Slurm's default tracker, no signal reached the ranks](slurms-default-tracker-keeps-signals-from-the-ranks.md)
 - [A crash on a small signal stack saved no output](small-signal-stack.md)
+- [Small steps put off a detour for 80 s, on a link that is not full](small_steps_put_off_a_detour_for_80s.md)
 - [Under PMIx, a node of one process could not join](sole-task-could-not-join.md)
 - [Soundings filled a slow link, and it was called broken](soundings-filled-slow-links.md)
 - [In a recovery by hand, a spare computed with its own variables](spare-by-hand-has-other-variables.md)
