@@ -238,6 +238,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A signal that the program handled killed all idle spares](handled-signal-killed-idle-spares.md)
 - [After a signal that the program outlived, a machine that lost its ranks failed](handled_signal_fails_a_machine_that_lost_its_ranks.md)
 - [After a SIGTERM that it outlived, a job never again waited for a spare](handled_sigterm_ends_all_later_waits_for_spares.md)
+- [A handler that was copied to another signal crashed](handler-copied-to-another-signal.md)
 - [On a full emulated link, handshakes never ended](handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](handshakes-passed-for-progress.md)
 - [With `-I` by hand, widened reals in a derived type were summed wrongly](handwritten-flags-sum-wide-reals-wrongly.md)
@@ -417,6 +418,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A collective overwrote its own input, and succeeded](overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](overtaken-reservation.md)
 - [A rank that died of its own failed filter gave status 0](own_filters_death_has_status_0.md)
+- [A model's own timer left its finished run unfinished](own-timer-left-a-run-unfinished.md)
 - [A local array that `pack` had allocated could end the job, by what had lain on the stack](packed_array_is_refused_by_chance.md)
 - [Rewinding a Fortran unit hid that it had been read where it was parked](parked_unit_that_is_rewound_at_its_end.md)
 - [A partition puts off the error for a link that broke before it](partition-hides-a-broken-link.md)

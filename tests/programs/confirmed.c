@@ -4,11 +4,13 @@
  *           "sync" has the last commit written, and then idles; "abort" aborts;
  *           "wait" says "ready", goes on once there is a file `onward`, and idles at step 40;
  *           "signal" has its keeper asked to end, syncs with no look at the result, and ends the loop;
- *           "killall" has a command send the model SIGUSR1, and ends the loop at that; with "raise" it sends that itself
+ *           "killall" has a command send the model SIGUSR1, and ends the loop at that; with "raise" it sends that itself;
+ *           "timer" ends it at a timer's SIGUSR1, and "copy" once SIGUSR2 and SIGHUP have run the action of SIGUSR1
  */
 #include "check.h"
 
 #include <signal.h>
+#include <time.h>
 
 static bool ends_by(const char *way) {
     return getenv("ENDING") && strcmp(getenv("ENDING"), way) == 0;
@@ -18,11 +20,29 @@ static volatile sig_atomic_t is_warned;
 
 static void note_warning(int number) { is_warned = number; }
 
+static void await_a_timer(void) {
+    timer_t timer;
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1};
+    CHECK(!timer_create(CLOCK_MONOTONIC, &event, &timer), "there is no timer");
+    timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, 1}}, NULL);
+    while (!is_warned)
+        usleep(1000);
+}
+
+/* A commit comes between the copy and the signal. */
+static void raise_with_a_copied_action(int number) {
+    struct sigaction action;
+    sigaction(SIGUSR1, NULL, &action), sigaction(number, &action, NULL);
+    MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+    raise(number);
+    CHECK(is_warned == number, "signal %d has not run the handler", number);
+}
+
 static int model(void *unused) {
     static char field[100000];
     int step = 0;
     (void)unused;
-    if (ends_by("killall") || ends_by("raise"))
+    if (ends_by("killall") || ends_by("raise") || ends_by("timer") || ends_by("copy"))
         signal(SIGUSR1, note_warning);
     fill(field, sizeof field, mix(rank, step));
     MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
@@ -48,7 +68,11 @@ static int model(void *unused) {
                 usleep(1000);
             break;
         }
-        if (ends_by("return") || ends_by("signal"))
+        if (ends_by("timer"))
+            await_a_timer();
+        if (ends_by("copy"))
+            raise_with_a_copied_action(SIGUSR2), raise_with_a_copied_action(SIGHUP);
+        if (ends_by("return") || ends_by("signal") || ends_by("timer") || ends_by("copy"))
             break;
         if (ends_by("abort") && rank == 1)
             MPI_Abort(WORLD, 9);

@@ -57,6 +57,20 @@ fn nor_does_one_whose_models_alone_were_signalled() {
 }
 
 #[test]
+fn a_models_own_timer_is_no_warning() {
+    let site = Site::new();
+    assert_finished(&model(&site, "ENDING=timer").run());
+    site.assert_has_only_a_finished_checkpoint();
+}
+
+#[test]
+fn a_handler_that_is_copied_to_another_signal_runs() {
+    let run = model(&Site::new(), "ENDING=copy").run();
+    assert_finished(&run);
+    assert!(!run.stderr.contains("going on from"), "{run}");
+}
+
+#[test]
 fn a_users_copy_in_a_runs_folder_stays_though_its_name_is_a_date() {
     let site = aborted();
     site.shell("cd saved/run-*; cp -r 3-* 2027-01-10");
