@@ -145,6 +145,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Calls that make a group kept errors to themselves](errors-kept-from-those-making-a-group.md)
 - [Errors and inquiries did not cross the last link that heartbeats crossed](errors-missed-the-last-link.md)
 - [An error waited behind those of other communicators](errors-queued-behind-others.md)
+- [After a recovery, one `mkdir` succeeded on every rank](every-ranks-mkdir-succeeds-in-a-recovery.md)
 - [Python's exact sum added masked cells](exact-sum-adds-masked-cells.md)
 - [`MPIX_Exact_sum` matched the program's own allreduce](exact-sum-matches-an-allreduce.md)
 - [A C++ exception left the resilient loop half open](exception_leaves_the_loop_half_open.md)
@@ -193,6 +194,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With flang, a short kind summed wrongly, and two right programs were refused](flang-kinds-padding-and-empty-windows.md)
 - [A network that kept flapping held a rebuild for 31 s](flapping-network-held-a-vote.md)
 - [A full accept queue read as a broken link](floods.md)
+- [A Fortran job could not read an earlier run's result](forecast-cannot-read-the-spin-ups-result.md)
 - [A freed communicator was forgotten while others still needed it](forgotten-groups.md)
 - [`fork` deadlocked with a thread that made a window under the program's own fork-safe mutex](fork_deadlocks_with_a_programs_atfork_lock.md)
 - [A forked child died of SIGSEGV if the rank had no free descriptor](forked_child_crashes_without_a_free_file.md)
@@ -488,6 +490,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery did not close unit 6](recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](recovery-loops.md)
 - [A recovery moved the descriptor of a classic NetCDF file](recovery-moves-netcdfs-descriptor.md)
+- [A recovery replaced the first snapshot by a later one](recovery-overwrites-a-snapshot-through-its-hard-link.md)
 - [A recovery rewound a stream under its reader](recovery-rewinds-a-stream.md)
 - [A recovery rewound the pointers of an MPI file](recovery-rewinds-an-mpi-files-pointers.md)
 - [A recovery dropped what Fortran had read ahead of a pipe](recovery_drops_fortrans_buffered_input.md)

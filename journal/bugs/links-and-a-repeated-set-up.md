@@ -9,10 +9,10 @@
 | A set-up's `: > notes` erased what the steps' commands had appended | The same | No list has the file, and it is emptied in place |
 
 **Fix.** A checkpoint lists the symbolic links that the steps have made, with their targets. A pass's first commit makes the missing ones again, if they lead anywhere. A first version did so at the first protect, where a model that then links its step's forcing would have met the old link. That was less code than to teach the store, whose every test follows links.
-And before a file that was born in this set-up makes way for the kept one, that gets its other names below the starting folder. An older file, such as a template that was linked to the series' name, is left alone.
+A fix for the second gave the kept file the other names of the set-up's new one. It [lost data](recovery-overwrites-a-snapshot-through-its-hard-link.md), and was undone. Its test is now expected to fail.
 
-**Test.** `so_are_the_symbolic_links_that_the_steps_have_made_and_kept` and `a_hard_link_that_the_set_up_makes_leads_to_the_series` in [set_aside.rs](../../tests/suite/recovery/set_aside.rs).
+**Test.** `so_are_the_symbolic_links_that_the_steps_have_made_and_kept` in [set_aside.rs](../../tests/suite/recovery/set_aside.rs).
 
-**Cost.** A commit reads each listed link, to forget those that a command has removed. The list is a new field at the end of the manifest, which older checkpoints lack. A link that the user removes between two jobs comes back. A set-up that links its output costs a walk through the starting folder.
+**Cost.** A commit reads each listed link, to forget those that a command has removed. The list is a new field at the end of the manifest, which older checkpoints lack. A link that the user removes between two jobs comes back.
 
-**Still open.** [The third](../../tests/known/command_empties_what_only_commands_write). To move every new file of the folder away would take other jobs' files too, and to copy them has no bound. A symbolic link that a command makes is on no list either.
+**Still open.** [The second](../../tests/known/set_ups_hard_link_is_left_behind), and [the third](../../tests/known/command_empties_what_only_commands_write). To move every new file of the folder away would take other jobs' files too, and to copy them has no bound. A symbolic link that a command makes is on no list either.

@@ -6,7 +6,7 @@
  *   open=MODE  opens the series as a stream       head    writes the header to that       close   closes it
  *   probe      opens it with r+, or else begins it          map     maps it for writing       count   adds one to the file `count`
  *   mpi        makes it by MPI, exclusively, and keeps that open          move=FROM,TO, remove=NAME, sh=SCRIPT, cd=FOLDER
- *   unlink=NAME, mkdir=NAME, symlink=NAME (to ../series)   insist on that call
+ *   unlink=NAME, symlink=NAME (to ../series)   insist on that call       snapshot=NAME   writes its name to that, and links `latest` to it
  *   directory=PATH   every rank sets SHOAL_CHECKPOINT_DIR          meet (all ranks, in a barrier), crash, lose (its keeper), stop (the job), quit (by finalizing), hang
  *
  * After step AT (17), the rank VICTIM (1) does the word FATE (crash), once. Each step also writes PLOTS (0) files to the folder `plots`.
@@ -39,6 +39,13 @@ static void count(void) {
     CHECK(read(file, text, sizeof text - 1) > 0 && pwrite(file, text, sprintf(text, "%d", atoi(text) + 1), 0) > 0 && !close(file), "%m");
 }
 
+static void snapshot(const char *name) {
+    FILE *file = fopen(name, "w");
+    CHECK(file && fputs(name, file) >= 0 && !fclose(file), "%m");
+    unlink("latest");
+    CHECK(!link(name, "latest"), "%m");
+}
+
 static void act(char *word) {
     char *value = strchr(word, '=');
     if (value) *value++ = 0;
@@ -57,8 +64,8 @@ static void act(char *word) {
     if (IS("move")) rename(strndup(value, strcspn(value, ",")), strchr(value, ',') + 1);
     if (IS("remove")) remove(value);
     if (IS("unlink")) CHECK(!unlink(value), "%m");
-    if (IS("mkdir")) CHECK(!mkdir(value, 0777), "%m");
     if (IS("symlink")) CHECK(!symlink("../series", value), "%m");
+    if (IS("snapshot")) snapshot(value);
     if (IS("cd")) CHECK(!chdir(value), "%m");
     if (IS("directory")) setenv("SHOAL_CHECKPOINT_DIR", value, true);
     if (IS("sh")) CHECK(!setenv("SCRIPT", value, true) && !system("sh $SCRIPT"), "%s has failed", value);

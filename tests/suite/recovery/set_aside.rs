@@ -139,10 +139,10 @@ fn the_last_runs_series_is_moved_away_once() {
 }
 
 #[test]
-fn a_hard_link_that_the_set_up_makes_leads_to_the_series() {
-    outlives_all("BEFORE=open=w;head;sh=../link", "echo 'ln -f series alias' > ../link", |site, fate| {
-        assert_eq!(read(site, "alias"), series(30), "{fate}");
-    });
+fn a_snapshot_outlives_a_link_that_has_moved_on_from_it() {
+    let site = Site::new();
+    assert_whole(&site, &job(&site, &format!("{BEGINS} INSIDE=snapshot=first IN_7=snapshot=second")).run());
+    assert_eq!(["first", "second", "latest"].map(|name| read(&site, name)), ["first", "second", "second"]);
 }
 
 #[test]
@@ -337,12 +337,12 @@ fn a_resume_with_a_mistyped_directory_leaves_the_series_alone() {
 }
 
 #[test]
-fn a_repeated_set_up_may_insist_on_making_the_folder_of_its_output() {
-    for fate in ["crash", "lose"] {
-        let site = Site::new();
-        let run = job(&site, &format!("BEFORE=mkdir=plots;open=w;head PLOTS=1 VICTIM=0 FATE={fate}")).run();
+fn a_run_that_has_finished_has_no_claim_on_its_series() {
+    let site = Site::new();
+    for directory in ["first", "second"] {
+        let run =
+            job(&site, &format!("{BEGINS} AT=0 SHOAL_RESUME=on SHOAL_CHECKPOINT_DIR={directory}")).run();
         assert_whole(&site, &run);
-        assert_eq!(fs::read_dir(site.path("plots")).unwrap().count(), 30);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Helping a set-up that runs again to succeed, while the run's files are in the [store](super::store). Every call is real. One
 //! that needs the old file gets that, but only for reading until the first protect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::fs::{self, File};
 use std::io;
@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, UNIX_EPOCH};
 
 use libc::{O_ACCMODE, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -161,18 +160,6 @@ pub fn before_opening(path: &Path, flags: c_int) -> Option<PathBuf> {
             .unwrap_or_else(|cause| give_up(cannot_write(path, cause)));
     }
     None
-}
-
-/// Whether this job has made the folder, and has files there. A folder cannot be set aside, so a set-up's `mkdir` is told that it
-/// has succeeded, as it was the first time. One that is a mark or a lock has no files, and so is found to be there.
-/// A second `mkdir` fails, as it did then.
-pub fn claim_folder(path: &Path) -> bool {
-    static MADE: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-    let start = start::get();
-    let job_began = UNIX_EPOCH + Duration::from_nanos(start.job_began_ns as u64);
-    path.symlink_metadata().is_ok_and(|it| it.is_dir() && it.created().is_ok_and(|time| time >= job_began))
-        && start.store.has_files_below(path)
-        && MADE.lock().expect("nothing panics under it").insert(path.into())
 }
 
 /// For a set-up that cuts a file to some length other than 0, by its name.

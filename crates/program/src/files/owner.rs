@@ -37,8 +37,12 @@ pub(super) fn check_free(path: &CStr, change: Change) -> io::Result<()> {
     else {
         return Ok(());
     };
-    let is_visible = |entry: fs::DirEntry| !entry.file_name().as_bytes().starts_with(b".");
-    let has_runs = fs::read_dir(theirs).into_iter().flatten().flatten().any(is_visible);
+    // A run that has finished has nothing to resume.
+    let is_run = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        !name.as_bytes().starts_with(b".") && !name.as_bytes().starts_with(b"finished-")
+    };
+    let has_runs = fs::read_dir(theirs).into_iter().flatten().flatten().any(is_run);
     // To remove a link to the file does no harm. Fortran opens another run's output, for input, as if to create it.
     let is_at_risk = resolve(OsStr::from_bytes(path.to_bytes()).as_ref(), change.is_write())
         .is_some_and(|it| it == file && (change != Change::Create || it.starts_with(&*HOME)));

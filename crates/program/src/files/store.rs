@@ -25,7 +25,6 @@ use serde::{Deserialize, Serialize};
 use shoal_os::descriptor::above_standard;
 
 use super::changes::sync_path;
-use super::manifest::HOME;
 
 const NAME: &str = "shoal-set-aside-";
 const NOTE: &str = "README";
@@ -160,11 +159,6 @@ impl Store {
     /// How and where the file that belongs at `path` is kept.
     pub fn find(&self, path: &Path) -> Option<(Part, PathBuf)> {
         self.roots_above(path.parent()?).find_map(|root| root.find(path))
-    }
-
-    /// Whether it has been given files that belong in this folder, or further down.
-    pub(super) fn has_files_below(&self, folder: &Path) -> bool {
-        self.roots_above(folder).any(|root| Part::ALL.into_iter().any(|it| root.entry(it, folder).is_dir()))
     }
 
     /// The file that will be at `path` after the first protect, if that is one of the store's.
@@ -393,33 +387,12 @@ impl Root {
                 if newer == Newer::GivesWay && path.is_file() && !is_start_of(path, &entry) && kept.is_some()
                 {
                     keep_beside(path, path, kept)?;
-                } else if newer == Newer::Goes {
-                    self.pass_on_names(path, &entry)?;
                 }
                 fs::create_dir_all(path.with_file_name(""))?;
                 passing(fs::rename(entry, path))?;
             }
         }
         self.put_back_salvaged(path, is_in_force)
-    }
-
-    /// Gives the `kept` file the other names that a set-up has linked to its new one at `path`, below the starting folder.
-    fn pass_on_names(&self, path: &Path, kept: &Path) -> io::Result<()> {
-        let Some(new) = path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() > 1) else {
-            return Ok(());
-        };
-        let began = self.0.join(IN_FORCE).metadata().and_then(|it| it.modified());
-        // An older file, such as a template, keeps its names.
-        if new.created().is_ok_and(|born| began.is_ok_and(|began| born > began)) {
-            let is_alias = |it: &PathBuf| it != path && identity(it) == Some((new.dev(), new.ino()));
-            for alias in files_under(&HOME).into_iter().filter(is_alias) {
-                let link = with_suffix(&alias, &format!(".set-up-link-{}", std::process::id()));
-                passing(fs::hard_link(kept, &link).and_then(|()| fs::rename(&link, alias)))?;
-                // It stays if another process has been there first.
-                passing(fs::remove_file(link))?;
-            }
-        }
-        Ok(())
     }
 
     /// An older file that has been moved onto its name makes way. One that has been written since stays.
