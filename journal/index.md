@@ -56,6 +56,7 @@
 - [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
 - [keepers-in-few-rounds](keepers-in-few-rounds.md): a start and a restart in half as many collectives, and their times among 32,768 ranks.
 - [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
+- [changed-tests-undo](changed-tests-undo.md): the two tests that went with undone fixes.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
