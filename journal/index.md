@@ -11,6 +11,7 @@
 - [one-interpreter](one-interpreter.md): the short path runs the executor's own code, compiled without what it does not need.
 - [no-interruptions](no-interruptions.md): the library's threads take their turns in a stepping rank's waits.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
+- [crowded-machines](crowded-machines.md): the main job among 32,768 processes before and after the work on its speed, and what stands in the way. [cost-where-cores-are-free](cost-where-cores-are-free.md) has the cost elsewhere, and [a check](check-of-changed-tests-for-speed.md) the verdicts on changed tests.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [full-size-restart](full-size-restart.md): the transpose, a commit and a restart among 32,768 processes, and what grew with the job.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
