@@ -11,6 +11,7 @@
 - [one-interpreter](one-interpreter.md): the short path runs the executor's own code, compiled without what it does not need.
 - [no-interruptions](no-interruptions.md): the library's threads take their turns in a stepping rank's waits.
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
+- [crowded-machines](crowded-machines.md): the main job among 32,768 processes before and after the work on its speed, and what stands in the way. [cost-where-cores-are-free](cost-where-cores-are-free.md) has the cost elsewhere, and [a check](check-of-changed-tests-for-speed.md) the verdicts on changed tests.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size on real machines, phase by phase, beside its limit.
 - [full-size-restart](full-size-restart.md): the transpose, a commit and a restart among 32,768 processes, and what grew with the job.
 - [beside-peers-on-real-machines](beside-peers-on-real-machines.md): legs beside MPICH and Intel MPI on 64 noisy machines.
@@ -56,6 +57,7 @@
 - [keepers-at-size](keepers-at-size.md): what a keeper holds and is sent, however large the job.
 - [keepers-in-few-rounds](keepers-in-few-rounds.md): a start and a restart in half as many collectives, and their times among 32,768 ranks.
 - [changed-tests-size](changed-tests-size.md): the two tests that changed with that.
+- [changed-tests-undo](changed-tests-undo.md): the two tests that went with undone fixes.
 - [trial-of-few-connections](trial-of-few-connections.md): an independent reading of that found no lost data.
 - [largest-job](largest-job.md): the main job on 1,024 nodes of 192, and a deeper ring for 200 Gbit/s.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.

@@ -57,6 +57,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The check excused differences that it had seen](check-excuses-what-it-has-seen.md)
 - [The check refuses a diagnostic, and a polled command](check-refuses-diagnostics-and-commands.md)
 - [The check refused three right models](check-refuses-right-models.md)
+- [The check refuses a plain halo if arrays have global indices](check_refuses_a_halo_with_global_indices.md)
 - [A disk with room for three checkpoints filled for good](checkpoint-disk-fills-for-good.md)
 - [A checkpoint reached the disk before the records that it followed](checkpoint-outlives-the-records-before-it.md)
 - [The checkpoint was removed though the launcher had lost the result](checkpoint_is_deleted_though_the_launcher_lost_the_result.md)
@@ -96,6 +97,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](component-without-interface-receives-nothing.md)
 - [A copy of `mpiexec` started nothing under Slurm](copied_mpiexec_fails_in_slurm.md)
 - [Coverage notes went to one misnamed file](coverage-notes-go-to-one-misnamed-file.md)
+- [A job that stops at its CPU limit counts as finished](cpu_limit_stop_counts_as_finished.md)
 - [A crash in the first set-up ended the job](crash-before-the-loop-ended-the-job.md)
 - [Ranks that crashed during a short cut were never confirmed dead](crash-in-a-short-cut-is-never-confirmed.md)
 - [Once the disk had failed, a crash inside a commit ended the job](crash_in_a_commit_ends_a_job_whose_disk_is_gone.md)
@@ -145,6 +147,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Calls that make a group kept errors to themselves](errors-kept-from-those-making-a-group.md)
 - [Errors and inquiries did not cross the last link that heartbeats crossed](errors-missed-the-last-link.md)
 - [An error waited behind those of other communicators](errors-queued-behind-others.md)
+- [After a recovery, one `mkdir` succeeded on every rank](every-ranks-mkdir-succeeds-in-a-recovery.md)
 - [Python's exact sum added masked cells](exact-sum-adds-masked-cells.md)
 - [`MPIX_Exact_sum` matched the program's own allreduce](exact-sum-matches-an-allreduce.md)
 - [A C++ exception left the resilient loop half open](exception_leaves_the_loop_half_open.md)
@@ -193,6 +196,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [With flang, a short kind summed wrongly, and two right programs were refused](flang-kinds-padding-and-empty-windows.md)
 - [A network that kept flapping held a rebuild for 31 s](flapping-network-held-a-vote.md)
 - [A full accept queue read as a broken link](floods.md)
+- [A Fortran job could not read an earlier run's result](forecast-cannot-read-the-spin-ups-result.md)
 - [A freed communicator was forgotten while others still needed it](forgotten-groups.md)
 - [`fork` deadlocked with a thread that made a window under the program's own fork-safe mutex](fork_deadlocks_with_a_programs_atfork_lock.md)
 - [A forked child died of SIGSEGV if the rank had no free descriptor](forked_child_crashes_without_a_free_file.md)
@@ -234,10 +238,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Global Arrays built only with `ENABLE_I8=OFF`](global-arrays-needs-narrow-integers.md)
 - [A grandchild died of SIGSEGV if its parent had changed user and closed its descriptors](grandchild_of_another_user_cannot_store.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](guesses-about-a-late-leader.md)
+- [One rank's halo excuses results that another's set-up has overwritten](halo_on_one_rank_excuses_anothers_overwritten_results.md)
 - [A crash in two threads could take 30 s to end the rank](halted-with-the-loaders-lock.md)
 - [A signal that the program handled killed all idle spares](handled-signal-killed-idle-spares.md)
 - [After a signal that the program outlived, a machine that lost its ranks failed](handled_signal_fails_a_machine_that_lost_its_ranks.md)
 - [After a SIGTERM that it outlived, a job never again waited for a spare](handled_sigterm_ends_all_later_waits_for_spares.md)
+- [A handler that was copied to another signal crashed](handler-copied-to-another-signal.md)
 - [On a full emulated link, handshakes never ended](handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](handshakes-passed-for-progress.md)
 - [With `-I` by hand, widened reals in a derived type were summed wrongly](handwritten-flags-sum-wide-reals-wrongly.md)
@@ -297,6 +303,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Agree, shrink and rebuild had no deadline](late-for-an-agreement.md)
 - [Inquiries left too late in a large job](late-inquiries.md)
 - [A late keeper repeated the set-up](late-keeper-repeats-the-set-up.md)
+- [A late protect leaves a barrier open, which meets the deadline](late_protect_meets_the_deadline_after_a_recovery.md)
+- [A mistyped resume still empties a series that is opened after the protects](mistyped_resume_empties_a_series_opened_after_the_protects.md)
+- [A recovery points `latest` back at the first snapshot](recovery_turns_a_symbolic_link_back.md)
+- [A recovery brings back a link that the steps have removed](removed_link_comes_back_after_a_recovery.md)
 - [A resilient job took 50 s to start](resilient-start-took-fifty-seconds.md)
 - [A repeated `_from_group` call succeeded for some members only, long after the fault](late-member-succeeded-alone.md)
 - [Links were probed too seldom in a large job](late-probes.md)
@@ -417,6 +427,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A collective overwrote its own input, and succeeded](overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](overtaken-reservation.md)
 - [A rank that died of its own failed filter gave status 0](own_filters_death_has_status_0.md)
+- [A model's own timer left its finished run unfinished](own-timer-left-a-run-unfinished.md)
 - [A local array that `pack` had allocated could end the job, by what had lain on the stack](packed_array_is_refused_by_chance.md)
 - [Rewinding a Fortran unit hid that it had been read where it was parked](parked_unit_that_is_rewound_at_its_end.md)
 - [A partition puts off the error for a link that broke before it](partition-hides-a-broken-link.md)
@@ -488,6 +499,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery did not close unit 6](recovery-leaves-unit-6-open.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](recovery-loops.md)
 - [A recovery moved the descriptor of a classic NetCDF file](recovery-moves-netcdfs-descriptor.md)
+- [A recovery replaced the first snapshot by a later one](recovery-overwrites-a-snapshot-through-its-hard-link.md)
 - [A recovery rewound a stream under its reader](recovery-rewinds-a-stream.md)
 - [A recovery rewound the pointers of an MPI file](recovery-rewinds-an-mpi-files-pointers.md)
 - [A recovery dropped what Fortran had read ahead of a pipe](recovery_drops_fortrans_buffered_input.md)
@@ -546,6 +558,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [SIGTERM and then SIGKILL lost the checkpoint](resume_deletes_a_killed_launchers_checkpoint.md)
 - [A backup that was put beside a later run was deleted](resume_deletes_a_restored_backup.md)
 - [A resumed job deleted the operator's copy of its checkpoint](resume_deletes_the_operators_copy.md)
+- [A resume refuses a Python script that skips to its place in standard input](resume_refuses_a_script_that_skips_to_its_place.md)
 - [A job that was asked to resume started afresh over an earlier one's work](resumed-job-starts-afresh-over-earlier-work.md)
 - [A resumed Python script took old lines of standard input for new ones](resumed-script-reads-its-input-again.md)
 - [A job that resumed could not open or change its history](resumed-set-up-cannot-use-its-history.md)
@@ -577,6 +590,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A search missed the last link of a node](search-misses-a-last-link.md)
 - [A search missed the few nodes between two racks](search-misses-the-way-round-two-racks.md)
 - [A second job deleted a running job's checkpoint while its rank 0 was dead](second-job-deletes-while-rank-0-is-dead.md)
+- [A job stopped through its second handler counts as finished](second_handler_hides_a_stop_signal.md)
 - [Under Hydra with `-disable-auto-cleanup`, a task's second MPI program hung](second_program_hangs_under_tolerant_hydra.md)
 - [Under `--respawn`, a script's second MPI program is refused](second_program_is_refused_under_respawn.md)
 - [After gfortran 12, a section of an array that `pack` had allocated was sent as its first element](section_of_a_packed_array_moves_one_element.md)
@@ -634,6 +648,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under Slurm, a job that reached its timeout had status 0](slurm-timeout-had-status-0.md)
 - [Under Slurm's default tracker, no signal reached the ranks](slurms-default-tracker-keeps-signals-from-the-ranks.md)
 - [A crash on a small signal stack saved no output](small-signal-stack.md)
+- [Small steps put off a detour for 80 s, on a link that is not full](small_steps_put_off_a_detour_for_80s.md)
 - [Under PMIx, a node of one process could not join](sole-task-could-not-join.md)
 - [Soundings filled a slow link, and it was called broken](soundings-filled-slow-links.md)
 - [In a recovery by hand, a spare computed with its own variables](spare-by-hand-has-other-variables.md)
