@@ -50,6 +50,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"A kilobyte in a tick is load."** A tester showed that 8-byte steps come to that. Beside them, a route that became longer and dropped large packets took its detour after 78 s (real TCP). Now one read must bring that much.
 - **"A starved flow needs more tries."** With real TCP, 32 hosts and one port of 2 Mbit/s, jobs had a false alarm after 120 to 170 s. Hurrying after 20 s of excuses did not help. A trace showed the repairs to be the cause: a frame of 128 KiB needs half a minute there, and began again on a new connection or a detour every few seconds, until the 80 s were over.
   Now a channel whose large packets trickle through a busy port takes no detour, and keeps its connection through 20 s of silence. In about half of all jobs the slow port does not bite, and they end in a second. Of the others, 8 of 8 had failed, with about 145 detours each. Now 4 of 4 end after 107 to 135 s, with under 10, where the link needs 64 s (measured, draft build).
+  Those runs had a slightly wider condition, which made a size limit in a transpose cost 7.5 s. The one that is kept has not been run with real TCP.
   The channels' own world does not show this, so no test in the suite holds it. `tests/known/transpose_on_a_slowed_link` stages it, and has not been run since.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 

@@ -178,10 +178,11 @@ impl<S> Channel<S> {
             let is_current = open.path != Path::Direct || open.advice_version == advice.version;
             return (is_due && is_current && self.idle < advice.return_delay()).then_some(Want::Return);
         }
+        let is_busy = watchdog.was_queued || cx.has_busy_port(self.route.peer);
         if matches!(self.wait, Wait::Room | Wait::Forwarded { .. })
             || cx.is_local(self.route.peer)
             || watchdog.explained.is_silent
-            || watchdog.is_trickling && self.is_crowded(cx) && watchdog.stall < CROWDED_TIMEOUT
+            || watchdog.is_trickling && is_busy && !watchdog.is_damaged() && watchdog.stall < CROWDED_TIMEOUT
         {
             return None;
         }
