@@ -48,10 +48,7 @@ Each of these tests was expected to fail. They began to pass in this order.
 - **"A port that was busy is the last place for a detour."** A size limit in the middle of a transpose then waited 5 s more after the others had done, and cost 8.3 s where 5 are allowed. Now one connect that meets no queue lets the search begin.
 - **"Twelve round trips are enough for any slow answer."** Beside a node whose queue of 670 ms overflows they were in one run, and not in the next. A slow answer through a queue now shows a busy port, but that did not mend it: see below.
 - **"A kilobyte in a tick is load."** A tester showed that 8-byte steps come to that. Beside them, a route that became longer and dropped large packets took its detour after 78 s (real TCP). Now one read must bring that much.
-- **"A starved flow needs more tries."** With real TCP, 32 hosts and one port of 2 Mbit/s, jobs had a false alarm after 120 to 170 s. Hurrying after 20 s of excuses did not help. A trace showed the repairs to be the cause: a frame of 128 KiB needs half a minute there, and began again on a new connection or a detour every few seconds, until the 80 s were over.
-  Now a channel whose large packets trickle through a busy port takes no detour, and keeps its connection through 20 s of silence. In about half of all jobs the slow port does not bite, and they end in a second. Of the others, 8 of 8 had failed, with about 145 detours each. Now 4 of 4 end after 107 to 135 s, with under 10, where the link needs 64 s (measured, draft build).
-  Those runs had a slightly wider condition, which made a size limit in a transpose cost 7.5 s. The one that is kept has not been run with real TCP.
-  The channels' own world does not show this, so no test in the suite holds it. `tests/known/transpose_on_a_slowed_link` stages it, and has not been run since.
+- **"A starved flow needs more tries."** After 20 s of excuses a channel hurries and searches, within the budget. That was meant for the first item of [what is left](#what-is-left), and did not help it.
 - **"Sixty senders into a port with no queue need no excuse."** That test had passed by chance: its twelve seeds differ only in phase. With six rates of the port in their place, these runs had a false alarm:
 
 | Rule | Runs of 6 |
@@ -66,12 +63,16 @@ A later change to the search brought an alarm back, so "when the stall began" be
 
 - **A fault that stops only some packets is reported only once the port is calm,** or after 87.5 s. Flows used to make way, which had two such cases reported in time. [The changed tests](changed-tests-channels.md) show the runs that look alike.
 - A size limit on a link whose round trips take over 625 ms is reported twelve round trips later, or 80 s later if the link was once quicker or is in use. It was in time, and a healthy link of that kind was often reported too.
-- A dead flow on a busy port is replaced after 4 s, or 20 s if its frame had begun to arrive, and nothing goes round a bad link until its port has room, or for 20 s.
+- A dead flow on a busy port is replaced after 4 s, and nothing goes round a bad link until its port has room, or for 20 s.
 - Each repair of a channel takes two more short packets.
 - With one process a node, the budget is looser than the old limit for each process. It binds where nodes have many.
 
 ## What is left
 
+- **A false alarm that this change made likelier.** 32 hosts transpose 128 KiB a pair, and one port falls to 2 Mbit/s, as in `tests/known/transpose_on_a_slowed_link` (real TCP, draft builds). Over half of the jobs end in a second, for a reason that was not found. Of the others, 8 of 8 failed after 129 to 147 s, with about 145 detours each. Of three runs of the last release, two ended at once, and one had not ended after 240 s, with no error.
+  The repairs are the cause. A frame needs half a minute there, and begins again on a new connection or a detour every few seconds, until the 80 s are over.
+  [A patch](trickling-flows.patch) leaves a flow alone while its large packets trickle through a busy port. With it 4 of 4 such jobs ended after 107 to 135 s, with under 10 detours, where the link needs 64 s. But `a_bad_link_on_a_few_dozen_nodes` then stalls for 7.5 s, where 5 are allowed: the packets that pass a size limit of 1,400 bytes probably count as large.
+  Asking for fresh signs of a busy port brought that to 4.9 s, and failed `starved_flows_take_no_detour`. Counting only packets of the full size is untried.
 - `transposes_finish_beside_a_slow_node` passed with one early version, and fails with the last, after 8.9 s. It was not traced. By its time, some link had no answer at all. So does the seed in which many ranks call on such a node. The swamped node would have to say so in its heartbeats.
 - Among 40 nodes with queues of 3 to 5 s, damage is reported before its detour has passed the trial. With short queues that run has no false alarm now, but is too slow for its test.
 - Waits of over a second for a core still put off the report of a size limit. Three tries cannot tell that from a few losses.

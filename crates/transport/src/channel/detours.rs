@@ -18,8 +18,8 @@ use shoal_plan::Lane;
 use shoal_wire::Process;
 
 use super::limits::{
-    CROWDED_TIMEOUT, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP,
-    LONGEST_SKIP, STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
+    HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_ROUND_TRIP, LONGEST_SKIP,
+    STANDBY_DELAY, SWEEP_TIME, TEST_ROUND_TRIPS, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, SharedAdvice, scattered};
 use super::state::{Channel, Wait};
@@ -178,11 +178,9 @@ impl<S> Channel<S> {
             let is_current = open.path != Path::Direct || open.advice_version == advice.version;
             return (is_due && is_current && self.idle < advice.return_delay()).then_some(Want::Return);
         }
-        let is_busy = watchdog.was_queued || cx.has_busy_port(self.route.peer);
         if matches!(self.wait, Wait::Room | Wait::Forwarded { .. })
             || cx.is_local(self.route.peer)
             || watchdog.explained.is_silent
-            || watchdog.is_trickling && is_busy && !watchdog.is_damaged() && watchdog.stall < CROWDED_TIMEOUT
         {
             return None;
         }

@@ -633,9 +633,8 @@ impl<S> Channel<S> {
             }
             // A successor would begin the first round trips again, or fill a busy port further with the same frames.
             let is_busy = self.watchdog.was_queued || cx.has_busy_port(self.route.peer);
-            let patience = if self.watchdog.is_trickling { LONGEST_ROUND_TRIP } else { CROWDED_TIMEOUT };
             if cx.running < open.opened_at + round_trip * YOUNG_ROUND_TRIPS
-                || is_busy && open.flow.silence < patience && self.watchdog.stall < CROWDED_TIMEOUT
+                || is_busy && open.flow.silence.max(self.watchdog.stall) < CROWDED_TIMEOUT
             {
                 return cx.link.close(stream, Ending::Abort);
             }

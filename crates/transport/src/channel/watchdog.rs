@@ -148,8 +148,6 @@ pub(super) struct Watchdog {
     was_suspended: bool,
     /// Whether the last connect to open had met a queue.
     pub was_queued: bool,
-    /// Whether large packets have arrived. On a busy port a repair would only begin their frame again.
-    pub is_trickling: bool,
     /// Whether the peer has said, on the latest connection, that frames are streaming into its node.
     pub peer_has_inflow: bool,
     /// The first frame that the peer's host had not taken, when a trusted connection fell silent.
@@ -195,6 +193,11 @@ impl Watchdog {
         self.time_left() <= LAST_CHANCE
     }
 
+    /// Whether it is time for any repair: the report is near, or no queue is so deep that waiting will help.
+    fn is_pressed(&self) -> bool {
+        self.is_short_of_time() || self.excused >= LONGEST_ROUND_TRIP
+    }
+
     /// Takes the `silence` of the peer's node, after a tick of `step`. It explains neither damage nor a refusal.
     pub fn note_silence(&mut self, step: Duration, silence: Option<Duration>) {
         let silence = silence.filter(|_| !self.is_damaged() && !self.was_refused);
@@ -228,8 +231,7 @@ impl Watchdog {
         // A node that has woken, or a port that has room again, has answered a standby by now. No queue explains damage.
         let silence = self.explained.time * (self.stall >= DEAR_STANDBY_DELAY).into();
         let excused = self.excused * (self.stall >= STANDBY_DELAY + TICK || self.is_damaged()).into();
-        let is_pressed = self.is_short_of_time() || self.excused >= LONGEST_ROUND_TRIP;
-        (self.stall + silence + excused + self.held_back >= delay || is_pressed)
+        (self.stall + silence + excused + self.held_back >= delay || self.is_pressed())
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
@@ -366,7 +368,6 @@ impl Watchdog {
     ///
     /// Until its connection `is_proved` it has carried only a hello, which passes where frames may not.
     pub fn credit(&mut self, flow: &Flow, is_proved: bool) -> bool {
-        self.is_trickling |= flow.fresh_bytes >= BULK_BYTES as u64;
         // How old the connection was when it was last seen to work. Zero if it never was.
         let working_age = flow.age - flow.silence;
         let is_doubtful = self.damages >= TOLERATED_DAMAGE || !is_proved && self.failures > 0;
@@ -429,9 +430,9 @@ impl Watchdog {
             // In case only its heartbeats are lost, in a job that has no timeouts.
             return quiet >= LINK_TIMEOUT;
         }
-        let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER
-            || self.is_short_of_time();
-        if self.is_excused() && self.stall < STANDBY_DELAY {
+        let is_hurried =
+            self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER || self.is_pressed();
+        if self.is_excused() && self.stall < STANDBY_DELAY && !self.is_pressed() {
             // Until the path is calm there is one try at a time, which the kernel repeats ever more slowly.
             return !has_connect && quiet >= CROWDED_TIMEOUT;
         }
