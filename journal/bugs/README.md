@@ -431,6 +431,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A local array that `pack` had allocated could end the job, by what had lain on the stack](packed_array_is_refused_by_chance.md)
 - [Rewinding a Fortran unit hid that it had been read where it was parked](parked_unit_that_is_rewound_at_its_end.md)
 - [A partition puts off the error for a link that broke before it](partition-hides-a-broken-link.md)
+- [A set-up's files are forgotten if a rank and its partner are lost before any checkpoint](partners-lost-before-a-checkpoint.md)
 - [A recovery read the next run's settings](pass-reads-other-settings.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](pause-behind-a-queue.md)
 - [A pause put off the error for a node that loses large packets](pause-puts-off-the-error-for-a-bad-port.md)
